@@ -1,0 +1,16 @@
+package io.ltq.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/http-api.md. */
+public record ManifestEntry(
+        String url,
+        Outcome outcome,
+        @Nullable String discoveredFrom,
+        @Nullable String sha256,
+        @Nullable Access access,
+        @Nullable String fetchedAt,
+        @Nullable String location,
+        @Nullable Integer httpStatus,
+        @Nullable String contentType,
+        @Nullable Reason reason) {}

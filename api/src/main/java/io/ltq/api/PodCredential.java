@@ -1,0 +1,69 @@
+package io.ltq.api;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A credential toward pods. It is never stored, and {@code toString} reveals none of it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = PodCredential.Bearer.class, name = "bearer"),
+    @JsonSubTypes.Type(value = PodCredential.Dpop.class, name = "dpop"),
+    @JsonSubTypes.Type(value = PodCredential.ClientCredentials.class, name = "client_credentials")
+})
+public sealed interface PodCredential {
+    /** A replayable token, sent to the configured bearer origins only. */
+    record Bearer(String token) implements PodCredential {
+        public Bearer {
+            requireToken(token);
+        }
+
+        @Override
+        public String toString() {
+            return "Bearer[redacted]";
+        }
+    }
+
+    /** A token bound to the key {@code privateJwk}, which signs a proof for each request (RFC 9449). */
+    record Dpop(String token, Map<String, Object> privateJwk) implements PodCredential {
+        public Dpop {
+            requireToken(token);
+            requireField(privateJwk, "privateJwk");
+        }
+
+        @Override
+        public String toString() {
+            return "Dpop[redacted]";
+        }
+    }
+
+    /** OAuth client credentials that the engine exchanges at {@code issuer} for DPoP-bound tokens. */
+    record ClientCredentials(String issuer, String clientId, String clientSecret) implements PodCredential {
+        public ClientCredentials {
+            requireField(issuer, "issuer");
+            requireField(clientId, "clientId");
+            requireField(clientSecret, "clientSecret");
+        }
+
+        @Override
+        public String toString() {
+            return "ClientCredentials[redacted]";
+        }
+    }
+
+    private static void requireField(@Nullable Object value, String name) {
+        if (value == null) {
+            throw new LtqException(ErrorCode.INVALID_REQUEST, "podCredential." + name + " is required");
+        }
+    }
+
+    /** The token becomes a header value, so it must not be able to end that header. */
+    private static void requireToken(String token) {
+        requireField(token, "token");
+        if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character <= '~')) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST, "podCredential.token must consist of visible ASCII characters");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.ltq.api;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** One event of a query's result stream. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = QueryEvent.Unknown.class)
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = QueryEvent.Accepted.class, name = "accepted"),
+    @JsonSubTypes.Type(value = QueryEvent.Row.class, name = "row"),
+    @JsonSubTypes.Type(value = QueryEvent.Preview.class, name = "preview"),
+    @JsonSubTypes.Type(value = QueryEvent.Progress.class, name = "progress"),
+    @JsonSubTypes.Type(value = QueryEvent.End.class, name = "end"),
+    @JsonSubTypes.Type(value = QueryEvent.Failure.class, name = "error")
+})
+public sealed interface QueryEvent {
+    /** Opens every stream, with the seeds and the rule in effect. */
+    record Accepted(String id, QueryForm form, List<String> variables, List<String> seeds, Reachability reachability)
+            implements QueryEvent {}
+
+    /** A final row; {@code rank} is the index at which to insert it into the list of the earlier rows. */
+    record Row(int offset, int rank, Map<String, RdfTerm> bindings) implements QueryEvent {}
+
+    /** The first rows of the answer over the documents read so far. It replaces the previous preview. */
+    record Preview(List<Map<String, RdfTerm>> rows) implements QueryEvent {}
+
+    /** The state of the traversal; also the stream's heartbeat. {@code counts} has the entries settled so far. */
+    record Progress(int documentsRead, int documentsPending, Map<Outcome, Integer> counts) implements QueryEvent {}
+
+    /** Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer. */
+    record End(
+            Completeness status,
+            int rowCount,
+            Map<Outcome, Integer> counts,
+            Map<Reason, Integer> reasons,
+            List<String> unreadSeeds,
+            List<String> unmatchedPatterns)
+            implements QueryEvent {}
+
+    /** Ends a query that cannot keep its promises. */
+    record Failure(ErrorCode code, String detail) implements QueryEvent {}
+
+    /** An event of a type that this version does not know. Clients ignore it. */
+    record Unknown() implements QueryEvent {}
+}

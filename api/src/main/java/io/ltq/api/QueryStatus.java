@@ -1,0 +1,28 @@
+package io.ltq.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/queries/{id}}.
+ *
+ * @param node the id of the node that executes or last executed the query
+ * @param status the label, once the query has ended
+ * @param explanation the compiled rule and plan and, once the query has ended, its probe orders and timings
+ */
+public record QueryStatus(
+        String id,
+        State state,
+        @Nullable String node,
+        @Nullable Completeness status,
+        int rowCount,
+        int documentsRead,
+        int documentsPending,
+        @Nullable String explanation) {
+    /** A query is interrupted from the loss of its node until its user resumes it. */
+    public enum State implements WireNamed {
+        RUNNING,
+        INTERRUPTED,
+        ENDED,
+        FAILED
+    }
+}

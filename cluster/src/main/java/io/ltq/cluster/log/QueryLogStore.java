@@ -1,0 +1,36 @@
+package io.ltq.cluster.log;
+
+import io.ltq.engine.spi.QueryLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The logs of all queries in the cluster. Records are opaque here. Thread-safe; no method blocks.
+ *
+ * <p>A future fails with an {@code LtqException}: {@code query_not_found} for an id that is malformed, unknown or past
+ * retention, and {@code unavailable} where a retry may succeed.
+ */
+public interface QueryLogStore {
+    /** A log that this process may write, with the records of its earlier executors. */
+    record WritableLog(String queryId, QueryLog log, List<byte[]> earlierRecords) {}
+
+    /** The process that last had the right to write a log; {@code generation} counts the claims so far. */
+    record LogWriter(String nodeId, long incarnation, int generation) {}
+
+    /** Creates the empty log of a new query, whose URL-safe id contains 128 random bits. */
+    CompletableFuture<WritableLog> createLog();
+
+    CompletableFuture<LogWriter> findWriter(String queryId);
+
+    /** Reads the records known to be durable, without disturbing the writer. The newest ones may be missing. */
+    CompletableFuture<List<byte[]>> readRecords(String queryId);
+
+    /**
+     * Stops {@code writer} from appending and reads all the records up to then. Fencing also stops the other queries
+     * in that writer's ledger, so it is for a writer that has left the cluster or has given up this query.
+     */
+    CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer);
+
+    /** Recovers the records and makes this process the writer; {@code unavailable} if {@code writer} was replaced. */
+    CompletableFuture<WritableLog> claimLog(String queryId, LogWriter writer);
+}

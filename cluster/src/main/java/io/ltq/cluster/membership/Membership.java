@@ -1,0 +1,31 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.Member;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.SendAuthority;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's view of the cluster. Thread-safe; no method blocks. */
+public interface Membership extends SendAuthority {
+    Member getSelf();
+
+    /** Returns the current members. This node is missing while its peers have removed it. */
+    List<Member> getMembers();
+
+    /** Returns the member to which requests for {@code shard} go, even if it may not send yet; null without members. */
+    @Nullable
+    Member getOwner(int shard);
+
+    /** Returns the policy under which URLs map to shards. No node has permits while nodes may map a URL differently. */
+    FetchPolicy getPolicy();
+
+    /** Returns whether this node is a member and holds an unexpired lease. */
+    boolean hasLease();
+
+    /** Reports that the connection to {@code member} was closed or refused, which may speed up its removal. */
+    void reportUnreachable(Member member);
+
+    /** Runs {@code listener}, which must not block, when members, owners or the policy changed, before permits follow. */
+    void addListener(Runnable listener);
+}

@@ -1,0 +1,59 @@
+package io.ltq.engine.evaluation;
+
+import io.ltq.api.LtqException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates one query while its documents arrive. Confined to the query's thread.
+ *
+ * <p>Call order: {@link #restoreRow} for the rows of earlier executors; then documents, triples and {@link #runSlice}
+ * interleaved; then {@link #closeInput}, and {@link #runSlice} until it returns false. Rows reach the sink only inside
+ * {@link #runSlice}, each as soon as no later document can invalidate it.
+ */
+public interface Evaluator {
+    /** Returns selectors that together cover every triple that can affect the answer. */
+    List<TripleSelector> getSelectors();
+
+    /**
+     * Declares, in offset order, a row that an earlier executor emitted. It is not emitted again, and it counts
+     * toward ranks, DISTINCT and LIMIT.
+     */
+    void restoreRow(int[] terms, int[] sortKey);
+
+    /** Declares a document, even an empty one, as the named graph {@code urlTerm}. Indexes are small but sparse. */
+    void addDocument(int documentIndex, int urlTerm);
+
+    /** Adds a triple of a declared document in amortized constant time. Repeated and irrelevant triples are allowed. */
+    void addTriple(int subject, int predicate, int object, int documentIndex);
+
+    /**
+     * Does about {@code stepBudget} steps of pending work, a step being one index probe or one solution.
+     *
+     * @return whether work remains
+     * @throws LtqException if an expression exceeds its CPU or memory limit
+     */
+    boolean runSlice(int stepBudget) throws LtqException;
+
+    /** Returns whether further documents cannot add a row: a streamed LIMIT is reached or an ASK is true. */
+    boolean isSatisfied();
+
+    /** Makes the following slices compute a preview, unless all rows stream or the answer cannot have changed. */
+    void requestPreview(int rowLimit);
+
+    /** Returns the rows of the requested preview once, when it is ready, and null otherwise. */
+    @Nullable
+    List<int[]> pollPreview();
+
+    /** Closes the document set, which releases the rows that had to wait. */
+    void closeInput();
+
+    /** Estimates, in constant time, the heap held by indexes and buffered solutions, the dictionary aside. */
+    long getRetainedBytes();
+
+    /** Returns the query's triple patterns that no triple has matched, in SPARQL syntax. */
+    List<String> listUnmatchedPatterns();
+
+    /** Describes the probe orders chosen so far, with their counts. */
+    String describeExecution();
+}

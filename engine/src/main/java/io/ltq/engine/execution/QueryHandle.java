@@ -1,0 +1,59 @@
+package io.ltq.engine.execution;
+
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one query, running or ended. Thread-safe. Readers pull from it at their own pace, so a slow
+ * reader needs no queue. Nothing is visible here before it is in the log, previews and progress aside.
+ */
+public interface QueryHandle {
+    /** Returns the user who submitted the query, or null for an anonymous one. */
+    @Nullable
+    String getUser();
+
+    /** Returns the request without its credential. */
+    QueryRequest getRequest();
+
+    QueryEvent.Accepted getAccepted();
+
+    /** Returns the number of rows so far. It is final once {@link #getTerminalEvent} has returned an event. */
+    int getRowCount();
+
+    QueryEvent.Row getRow(int offset);
+
+    /** Returns the newest preview: the same instance until another replaces it. */
+    QueryEvent.@Nullable Preview getPreview();
+
+    QueryEvent.Progress getProgress();
+
+    /** Returns the {@code End} or {@code Failure} event, or null before it. */
+    @Nullable
+    QueryEvent getTerminalEvent();
+
+    /** Returns whether the query stopped here without a terminal event, so that it must be resumed from its log. */
+    boolean isAbandoned();
+
+    /** Returns the row offsets in final order. Requires the {@code End} event. */
+    int[] getOffsetsInFinalOrder();
+
+    /** Decodes the manifest lazily. Requires the {@code End} event. */
+    Iterator<ManifestEntry> iterateManifest();
+
+    /** Describes the compiled rule and the plan and, after the end, the probe orders and where time went. */
+    String getExplanation();
+
+    /** Estimates the heap that this query holds. After the end that is little more than its encoded results. */
+    long getRetainedBytes();
+
+    /** Ends a running query as partial. */
+    void cancelQuery();
+
+    /** Runs {@code listener}, on any thread, after new rows, a new preview, the end or abandonment. */
+    void addListener(Runnable listener);
+
+    void removeListener(Runnable listener);
+}

@@ -1,0 +1,163 @@
+package io.ltq.engine.rdf;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Numbers distinct byte strings 1, 2, 3, ... without an object per string.
+ *
+ * <p>Strings lie in chunks that never move and are too small for the collector to treat as humongous. A hash slot holds
+ * a string's hash beside its id, so that neither a miss nor a resize reads the string. Lookups do not modify the
+ * table, so a table that is no longer added to may be read by many threads.
+ */
+public final class ByteStringTable {
+    /** The id of no string. */
+    public static final int ABSENT = 0;
+
+    private static final int FIRST_CHUNK_BYTES = 1 << 10;
+    private static final int MAX_CHUNK_BYTES = 1 << 17;
+    private static final int FIELDS_PER_ENTRY = 3;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
+    private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
+    private static final long HASH_KEY = ThreadLocalRandom.current().nextLong();
+
+    private long[] slots = new long[64];
+    /** Chunk index, offset and length of each id. */
+    private int[] entries = new int[32 * FIELDS_PER_ENTRY];
+
+    private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
+    private int chunkIndex;
+    private int chunkOffset;
+    private long totalChunkBytes = FIRST_CHUNK_BYTES;
+    private int size;
+
+    /** Returns the id of the given bytes, adding a copy of them if they are new. */
+    public int internBytes(byte[] bytes, int offset, int length) {
+        int hash = hashBytes(bytes, offset, length);
+        int slotIndex = findSlot(hash, bytes, offset, length);
+        int id = (int) slots[slotIndex];
+        if (id == ABSENT) {
+            id = appendEntry(bytes, offset, length);
+            slots[slotIndex] = ((long) hash << 32) | id;
+            if (size * 2 > slots.length) {
+                growSlots();
+            }
+        }
+        return id;
+    }
+
+    /** Returns the id of the given bytes, or {@link #ABSENT}. */
+    public int findBytes(byte[] bytes, int offset, int length) {
+        return (int) slots[findSlot(hashBytes(bytes, offset, length), bytes, offset, length)];
+    }
+
+    /** Returns the array that holds string {@code id} at {@link #getOffset}. The caller must not modify it. */
+    public byte[] getArray(int id) {
+        return chunks[entries[id * FIELDS_PER_ENTRY]];
+    }
+
+    public int getOffset(int id) {
+        return entries[id * FIELDS_PER_ENTRY + 1];
+    }
+
+    public int getLength(int id) {
+        return entries[id * FIELDS_PER_ENTRY + 2];
+    }
+
+    /** Returns the number of strings, which is also the highest id. */
+    public int getSize() {
+        return size;
+    }
+
+    public long getRetainedBytes() {
+        return totalChunkBytes + (long) slots.length * Long.BYTES + (long) entries.length * Integer.BYTES;
+    }
+
+    private int findSlot(int hash, byte[] bytes, int offset, int length) {
+        int mask = slots.length - 1;
+        for (int index = hash & mask; ; index = (index + 1) & mask) {
+            long slot = slots[index];
+            if (slot == 0 || ((int) (slot >>> 32) == hash && hasBytes((int) slot, bytes, offset, length))) {
+                return index;
+            }
+        }
+    }
+
+    private boolean hasBytes(int id, byte[] bytes, int offset, int length) {
+        int start = getOffset(id);
+        return Arrays.equals(getArray(id), start, start + getLength(id), bytes, offset, offset + length);
+    }
+
+    private int appendEntry(byte[] bytes, int offset, int length) {
+        if (length > chunks[chunkIndex].length - chunkOffset) {
+            addChunk(length);
+        }
+        System.arraycopy(bytes, offset, chunks[chunkIndex], chunkOffset, length);
+        int entryStart = ++size * FIELDS_PER_ENTRY;
+        if (entryStart == entries.length) {
+            entries = Arrays.copyOf(entries, entries.length * 2);
+        }
+        entries[entryStart] = chunkIndex;
+        entries[entryStart + 1] = chunkOffset;
+        entries[entryStart + 2] = length;
+        chunkOffset += length;
+        return size;
+    }
+
+    private void addChunk(int minimumBytes) {
+        if (++chunkIndex == chunks.length) {
+            chunks = Arrays.copyOf(chunks, chunks.length * 2);
+        }
+        chunks[chunkIndex] = new byte[Math.max(minimumBytes, (int) Math.min(totalChunkBytes, MAX_CHUNK_BYTES))];
+        totalChunkBytes += chunks[chunkIndex].length;
+        chunkOffset = 0;
+    }
+
+    private void growSlots() {
+        long[] grown = new long[slots.length * 2];
+        int mask = grown.length - 1;
+        for (long slot : slots) {
+            if (slot != 0) {
+                int index = (int) (slot >>> 32) & mask;
+                while (grown[index] != 0) {
+                    index = (index + 1) & mask;
+                }
+                grown[index] = slot;
+            }
+        }
+        slots = grown;
+    }
+
+    /** Folds 16 bytes per multiplication; the last block overlaps the one before it. */
+    private static int hashBytes(byte[] bytes, int offset, int length) {
+        int end = offset + length;
+        long state = HASH_SEED;
+        long first = 0;
+        long second = 0;
+        if (length >= Long.BYTES) {
+            for (int index = offset; index + 16 < end; index += 16) {
+                state = foldProduct(readLong(bytes, index) ^ HASH_KEY, readLong(bytes, index + 8) ^ state);
+            }
+            first = readLong(bytes, Math.max(offset, end - 16));
+            second = readLong(bytes, end - 8);
+        } else {
+            for (int index = offset; index < end; index++) {
+                first = (first << 8) | (bytes[index] & 0xFF);
+            }
+        }
+        return (int) foldProduct(foldProduct(first ^ HASH_KEY, second ^ state) + length, 0x9E3779B97F4A7C15L);
+    }
+
+    private static long readLong(byte[] bytes, int index) {
+        return (long) LONGS.get(bytes, index);
+    }
+
+    private static long foldProduct(long left, long right) {
+        return (left * right) ^ Math.multiplyHigh(left, right);
+    }
+}

@@ -1,0 +1,24 @@
+package io.ltq.engine.spi;
+
+/** The requests of one query. One thread at a time calls it, and no method blocks. */
+public interface FetchSession extends AutoCloseable {
+    /**
+     * Queues a GET of {@code url}, an http(s) IRI without a fragment, spelled as the data spelled it and possibly
+     * malformed. Unless the session is closed first, the listener receives exactly one result for {@code requestId}.
+     * Redirects are reported, not followed.
+     */
+    void requestDocument(int requestId, String url);
+
+    /** Submits the queued requests as one batch. */
+    void flushRequests();
+
+    /**
+     * Returns the total time so far in which a fault of the engine (no lease, a lost owner, a handover) held up a
+     * request of this session, including a delay still in progress. The query extends its deadline by this much.
+     */
+    long getFaultDelayNanos();
+
+    /** Withdraws the open requests. Results already under way may still reach the listener. */
+    @Override
+    void close();
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.ltq</groupId>
+    <artifactId>ltq-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ltq-server</artifactId>
+  <description>HTTP API, authentication, admission, takeover, metrics and web console</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-web</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+  </dependencies>
+</project>
