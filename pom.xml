@@ -32,6 +32,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Directory with the public test archives; tests that need one are skipped while this is empty. -->
     <ltq.testData></ltq.testData>
+    <!-- CI sets this to "none", which adds the slow tests. -->
+    <ltq.excludedTags>slow</ltq.excludedTags>
   </properties>
 
   <dependencyManagement>
@@ -273,6 +275,7 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>-Xmx2g</argLine>
+          <excludedGroups>${ltq.excludedTags}</excludedGroups>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <ltq.testData>${ltq.testData}</ltq.testData>
