@@ -1,0 +1,224 @@
+package io.ltq.api.client;
+
+import io.ltq.api.Json;
+import io.ltq.api.Manifest;
+import io.ltq.api.Outcome;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.QueryStatus;
+import io.ltq.api.QueryStream;
+import io.ltq.api.RowPage;
+import io.ltq.api.client.RetryingTransport.Call;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking, thread-safe client of a cluster. Every call moves to another server when one is unreachable or answers
+ * 503, and a stream resumes at its next offset when it is cut or falls silent. Failures are thrown as {@link
+ * io.ltq.api.LtqException}.
+ *
+ * <pre>{@code
+ * LtqClient client = LtqClient.newBuilder(servers).setTokenSupplier(session::getAccessToken).build();
+ * try (QueryStream stream = client.submitQuery(QueryRequest.newBuilder(sparql).build())) {
+ *     for (QueryEvent event : stream) {
+ *         if (event instanceof QueryEvent.Row row) {
+ *             rows.add(row.rank(), row.bindings());
+ *         }
+ *     }
+ * }
+ * }</pre>
+ */
+public final class LtqClient {
+    record ResumeBody(PodCredential podCredential) {}
+
+    private static final String QUERIES_PATH = "/v1/queries";
+
+    private final RetryingTransport transport;
+    private final Supplier<@Nullable String> tokenSupplier;
+    private final Consumer<ConnectionAttempt> observer;
+
+    private LtqClient(
+            RetryingTransport transport,
+            Supplier<@Nullable String> tokenSupplier,
+            Consumer<ConnectionAttempt> observer) {
+        this.transport = transport;
+        this.tokenSupplier = tokenSupplier;
+        this.observer = observer;
+    }
+
+    /** Starts a client for {@code servers}: the base URLs of any nodes of one cluster, or of its load balancer. */
+    public static Builder newBuilder(List<URI> servers) {
+        return new Builder(servers);
+    }
+
+    /** Returns a client for another user that shares this client's connections. */
+    public LtqClient withTokenSupplier(Supplier<@Nullable String> newTokenSupplier) {
+        return new LtqClient(transport, newTokenSupplier, observer);
+    }
+
+    /** Returns a client that shares this client's connections and reports each request on the calling thread. */
+    public LtqClient withObserver(Consumer<ConnectionAttempt> newObserver) {
+        return new LtqClient(transport, tokenSupplier, newObserver);
+    }
+
+    /** Starts a query and returns once it is accepted. A submission that gets no answer is sent again. */
+    public QueryStream submitQuery(QueryRequest request) {
+        EventConnection connection = openConnection("POST", QUERIES_PATH, request);
+        return new ResumingQueryStream(
+                transport, connection, 0, createResumer(connection.getAccepted().id(), request.podCredential()));
+    }
+
+    /** Returns the stream of query {@code id} from row {@code offset} on. */
+    public QueryStream resumeQuery(String id, int offset) {
+        return resumeQuery(id, offset, null);
+    }
+
+    /** Resumes a query that was submitted with a {@code podCredential}, which the cluster does not store. */
+    public QueryStream resumeQuery(String id, int offset, @Nullable PodCredential podCredential) {
+        IntFunction<EventConnection> resumer = createResumer(id, podCredential);
+        return new ResumingQueryStream(transport, resumer.apply(offset), offset, resumer);
+    }
+
+    /** Returns the manifest of an ended query. */
+    public Manifest getManifest(String id) {
+        return getManifest(id, null, null);
+    }
+
+    /** Returns the manifest with only the entries that pass each filter that is not null. */
+    public Manifest getManifest(String id, @Nullable Outcome outcome, @Nullable String urlPrefix) {
+        StringJoiner filters = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (outcome != null) {
+            filters.add("outcome=" + outcome.getWireName());
+        }
+        if (urlPrefix != null) {
+            filters.add("urlPrefix=" + URLEncoder.encode(urlPrefix, StandardCharsets.UTF_8));
+        }
+        return getJson(formatQueryPath(id) + "/manifest" + filters, Manifest.class);
+    }
+
+    /** Returns up to {@code limit} rows of an ended query, from index {@code start} of the final order. */
+    public RowPage getRows(String id, int start, int limit) {
+        return getJson(formatQueryPath(id) + "/rows?start=" + start + "&limit=" + limit, RowPage.class);
+    }
+
+    public QueryStatus getStatus(String id) {
+        return getJson(formatQueryPath(id), QueryStatus.class);
+    }
+
+    /** Stops the traversal of a running query, which then ends as partial. */
+    public void cancelQuery(String id) {
+        transport.sendCall(
+                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, false), observer, (server, body) -> {
+                    try (body) {
+                        return body.transferTo(OutputStream.nullOutputStream());
+                    }
+                });
+    }
+
+    private IntFunction<EventConnection> createResumer(String id, @Nullable PodCredential podCredential) {
+        String prefix = formatQueryPath(id) + "/results?offset=";
+        return offset -> podCredential == null
+                ? openConnection("GET", prefix + offset, null)
+                : openConnection("POST", prefix + offset, new ResumeBody(podCredential));
+    }
+
+    private EventConnection openConnection(String method, String target, @Nullable Object body) {
+        return transport.sendCall(new Call(method, target, body, tokenSupplier, true), observer, EventConnection::new);
+    }
+
+    private <T> T getJson(String target, Class<T> type) {
+        return transport.sendCall(new Call("GET", target, null, tokenSupplier, false), observer, (server, body) -> {
+            try (body) {
+                return Json.MAPPER.readValue(body.readAllBytes(), type);
+            }
+        });
+    }
+
+    private static String formatQueryPath(String id) {
+        return QUERIES_PATH + "/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
+    }
+
+    /** Builds a client. */
+    public static final class Builder {
+        private final List<URI> servers;
+        private Supplier<@Nullable String> tokenSupplier = () -> null;
+        private Duration responseTimeout = Duration.ofSeconds(5);
+        private Duration silenceTimeout = Duration.ofSeconds(2);
+        private Duration retryTimeout = Duration.ofSeconds(30);
+        private Duration busyTimeout = Duration.ZERO;
+        private @Nullable HttpClient httpClient;
+
+        private Builder(List<URI> servers) {
+            if (servers.isEmpty()) {
+                throw new IllegalArgumentException("servers must have at least one URL");
+            }
+            this.servers = servers.stream().map(Builder::normalizeServer).toList();
+        }
+
+        private static URI normalizeServer(URI server) {
+            boolean isHttp =
+                    "http".equalsIgnoreCase(server.getScheme()) || "https".equalsIgnoreCase(server.getScheme());
+            if (!isHttp || server.getHost() == null) {
+                throw new IllegalArgumentException("server must be an http or https URL with a host, got " + server);
+            }
+            return URI.create(server.toString().replaceFirst("/+$", ""));
+        }
+
+        /** Sets the source of the user's JWT. It is called for every request, so a refreshed token takes effect. */
+        public Builder setTokenSupplier(Supplier<@Nullable String> tokenSupplier) {
+            this.tokenSupplier = tokenSupplier;
+            return this;
+        }
+
+        /** Sets the wait for response headers, 5 s by default. It doubles after each timeout of one call. */
+        public Builder setResponseTimeout(Duration responseTimeout) {
+            this.responseTimeout = responseTimeout;
+            return this;
+        }
+
+        /** Sets the silence after which a stream counts as cut, 2 s by default. Servers send an event every second. */
+        public Builder setSilenceTimeout(Duration silenceTimeout) {
+            this.silenceTimeout = silenceTimeout;
+            return this;
+        }
+
+        /** Sets how long a call or a resume is retried while no server can answer it, 30 s by default. */
+        public Builder setRetryTimeout(Duration retryTimeout) {
+            this.retryTimeout = retryTimeout;
+            return this;
+        }
+
+        /** Sets how long a submission backs off and retries on {@code busy}. By default {@code busy} is thrown at once. */
+        public Builder setBusyTimeout(Duration busyTimeout) {
+            this.busyTimeout = busyTimeout;
+            return this;
+        }
+
+        /** Replaces the default HTTP/1.1 client, for a proxy or a private certificate authority. */
+        public Builder setHttpClient(HttpClient httpClient) {
+            this.httpClient = httpClient;
+            return this;
+        }
+
+        public LtqClient build() {
+            HttpClient client = httpClient != null
+                    ? httpClient
+                    : HttpClient.newBuilder()
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .connectTimeout(silenceTimeout)
+                            .build();
+            ClientConfig config = new ClientConfig(responseTimeout, silenceTimeout, retryTimeout, busyTimeout);
+            return new LtqClient(new RetryingTransport(servers, config, client), tokenSupplier, attempt -> {});
+        }
+    }
+}

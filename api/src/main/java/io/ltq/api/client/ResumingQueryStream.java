@@ -1,0 +1,98 @@
+package io.ltq.api.client;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryStream;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the responses of any number of servers into one stream.
+ *
+ * <p>Invariant: the rows returned have consecutive offsets; a server that breaks this causes an exception.
+ */
+final class ResumingQueryStream implements QueryStream {
+    private static final long REPEATED_CUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final RetryingTransport transport;
+    private final IntFunction<EventConnection> connectAtOffset;
+    private volatile EventConnection connection;
+    private volatile boolean isClosed;
+    private boolean isAcceptedDelivered;
+    private int nextOffset;
+
+    ResumingQueryStream(
+            RetryingTransport transport,
+            EventConnection connection,
+            int offset,
+            IntFunction<EventConnection> connectAtOffset) {
+        this.transport = transport;
+        this.connection = connection;
+        this.nextOffset = offset;
+        this.connectAtOffset = connectAtOffset;
+    }
+
+    @Override
+    public @Nullable QueryEvent readEvent() {
+        if (!isAcceptedDelivered && !isClosed) {
+            isAcceptedDelivered = true;
+            return connection.getAccepted();
+        }
+        long startNanos = System.nanoTime();
+        for (int cutCount = 0; !isClosed; cutCount++) {
+            try {
+                return trackEvent(connection.readEvent());
+            } catch (IOException exception) {
+                connection.close();
+                if (System.nanoTime() - startNanos
+                        > transport.getConfig().retryTimeout().toNanos()) {
+                    throw new LtqException(
+                            ErrorCode.UNAVAILABLE,
+                            "the stream was cut at offset " + nextOffset + ": " + exception,
+                            exception);
+                }
+                if (cutCount > 0) {
+                    LockSupport.parkNanos(REPEATED_CUT_DELAY_NANOS);
+                }
+                replaceConnection();
+            }
+        }
+        return null;
+    }
+
+    private void replaceConnection() {
+        if (!isClosed) {
+            transport.recordFailure(connection.getServer());
+            connection = connectAtOffset.apply(nextOffset);
+        }
+        if (isClosed) {
+            connection.close();
+        }
+    }
+
+    private QueryEvent trackEvent(QueryEvent event) {
+        if (event instanceof QueryEvent.Row row) {
+            if (row.offset() != nextOffset) {
+                close();
+                throw new LtqException(
+                        ErrorCode.INTERNAL_ERROR,
+                        connection.getServer() + " sent offset " + row.offset() + ", expected " + nextOffset);
+            }
+            nextOffset++;
+        } else if (event instanceof QueryEvent.End || event instanceof QueryEvent.Failure) {
+            isClosed = true;
+            connection.drainAndClose();
+        }
+        return event;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        connection.close();
+    }
+}

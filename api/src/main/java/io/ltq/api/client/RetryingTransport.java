@@ -1,0 +1,189 @@
+package io.ltq.api.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
+import io.ltq.api.LtqException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a call to one server after another until one answers it or the retry timeout passes. Thread-safe. */
+final class RetryingTransport {
+    /** An API call; {@code body} is sent as JSON. */
+    record Call(
+            String method,
+            String target,
+            @Nullable Object body,
+            Supplier<@Nullable String> tokenSupplier,
+            boolean isStream) {}
+
+    /** Decodes a successful response and takes over its body. An {@link IOException} makes the transport retry. */
+    interface ResponseReader<T> {
+        T readResponse(URI server, InputStream body) throws IOException;
+    }
+
+    private record Problem(
+            @Nullable ErrorCode code, @Nullable String detail) {}
+
+    private static final long BACKOFF_STEP_MILLIS = 50;
+    private static final long MAX_BACKOFF_MILLIS = 250;
+    private static final int MAX_PROBLEM_BYTES = 65_536;
+
+    private final ClientConfig config;
+    private final ServerSelector selector;
+    private final HttpClient httpClient;
+
+    RetryingTransport(List<URI> servers, ClientConfig config, HttpClient httpClient) {
+        this.config = config;
+        this.selector = new ServerSelector(servers);
+        this.httpClient = httpClient;
+    }
+
+    ClientConfig getConfig() {
+        return config;
+    }
+
+    void recordFailure(URI server) {
+        selector.recordFailure(server);
+    }
+
+    <T> T sendCall(Call call, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader) {
+        try {
+            return retryCall(call, observer, reader);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new LtqException(ErrorCode.UNAVAILABLE, "interrupted during " + call.target(), exception);
+        }
+    }
+
+    private <T> T retryCall(Call call, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Duration responseTimeout = config.responseTimeout();
+        for (int failureCount = 0; ; failureCount++) {
+            URI server = selector.selectServer();
+            // Retry-After on a 503 counts whole seconds, far longer than a takeover needs.
+            long delayMillis = Math.min(failureCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS);
+            LtqException failure;
+            try {
+                HttpResponse<InputStream> response = sendRequest(server, call, responseTimeout, observer);
+                selector.recordResponse(server);
+                if (response.statusCode() / 100 == 2) {
+                    return reader.readResponse(server, response.body());
+                }
+                failure = readProblem(response);
+                if (failure.getCode() == ErrorCode.BUSY) {
+                    delayMillis = computeBusyDelayMillis(response);
+                }
+            } catch (IOException exception) {
+                selector.recordFailure(server);
+                failure = new LtqException(
+                        ErrorCode.UNAVAILABLE, "no answer from " + server + ": " + exception, exception);
+                if (exception instanceof HttpTimeoutException) {
+                    responseTimeout = responseTimeout.multipliedBy(2);
+                }
+            }
+            if (System.nanoTime() - startNanos
+                    >= getRetryTimeout(failure.getCode()).toNanos()) {
+                throw failure;
+            }
+            Thread.sleep(delayMillis);
+        }
+    }
+
+    private Duration getRetryTimeout(ErrorCode code) {
+        return switch (code) {
+            case UNAVAILABLE -> config.retryTimeout();
+            case BUSY -> config.busyTimeout();
+            default -> Duration.ZERO;
+        };
+    }
+
+    private HttpResponse<InputStream> sendRequest(
+            URI server, Call call, Duration responseTimeout, Consumer<ConnectionAttempt> observer)
+            throws IOException, InterruptedException {
+        HttpRequest request = buildRequest(server, call, responseTimeout);
+        Duration readTimeout = call.isStream() ? config.silenceTimeout() : responseTimeout;
+        long startNanos = System.nanoTime();
+        try {
+            HttpResponse<InputStream> response = httpClient.send(request, headers -> new TimedBodyStream(readTimeout));
+            observer.accept(new ConnectionAttempt(
+                    server, call.target(), startNanos, System.nanoTime(), response.statusCode(), null));
+            return response;
+        } catch (IOException exception) {
+            observer.accept(new ConnectionAttempt(
+                    server,
+                    call.target(),
+                    startNanos,
+                    System.nanoTime(),
+                    ConnectionAttempt.NO_RESPONSE,
+                    exception.toString()));
+            throw exception;
+        }
+    }
+
+    private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout) throws IOException {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(server + call.target()))
+                .timeout(responseTimeout)
+                .header("Accept", call.isStream() ? "application/x-ndjson" : "application/json");
+        String token = call.tokenSupplier().get();
+        if (token != null) {
+            try {
+                builder.header("Authorization", "Bearer " + token);
+            } catch (IllegalArgumentException exception) {
+                // The cause is dropped because its message contains the token.
+                throw new LtqException(
+                        ErrorCode.INVALID_TOKEN, "the token contains characters that a header cannot carry");
+            }
+        }
+        if (call.body() == null) {
+            return builder.method(call.method(), BodyPublishers.noBody()).build();
+        }
+        return builder.header("Content-Type", "application/json")
+                .method(call.method(), BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(call.body())))
+                .build();
+    }
+
+    private static LtqException readProblem(HttpResponse<InputStream> response) throws IOException {
+        JsonProcessingException cause = null;
+        try (InputStream body = response.body()) {
+            Problem problem = Json.MAPPER.readValue(body.readNBytes(MAX_PROBLEM_BYTES), Problem.class);
+            if (problem != null && problem.code() != null && problem.detail() != null) {
+                return new LtqException(problem.code(), problem.detail());
+            }
+        } catch (JsonProcessingException exception) {
+            cause = exception;
+        }
+        // A proxy's or load balancer's response.
+        ErrorCode code = switch (response.statusCode()) {
+            case 429 -> ErrorCode.BUSY;
+            case 502, 503, 504 -> ErrorCode.UNAVAILABLE;
+            default -> ErrorCode.INTERNAL_ERROR;
+        };
+        return new LtqException(
+                code, response.uri() + " answered HTTP " + response.statusCode() + " without a problem body", cause);
+    }
+
+    /** Adds up to 50% of jitter to Retry-After, so that refused clients do not return together. */
+    private static long computeBusyDelayMillis(HttpResponse<?> response) {
+        long seconds = response.headers()
+                .firstValue("Retry-After")
+                .filter(value -> value.matches("\\d{1,3}"))
+                .map(Long::parseLong)
+                .orElse(1L);
+        return (long) (Math.max(seconds * 1000, BACKOFF_STEP_MILLIS)
+                * ThreadLocalRandom.current().nextDouble(1, 1.5));
+    }
+}

@@ -1,0 +1,190 @@
+package io.ltq.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.Outcome;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.QueryStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LtqClientTest {
+    private record Reply(int status, String body, boolean staysOpen) {}
+
+    private record Request(int port, String line, String authorization, String body) {}
+
+    private static final QueryRequest QUERY = QueryRequest.newBuilder("ASK {}").build();
+    private static final String ACCEPTED = "{\"type\":\"accepted\",\"id\":\"q1\"}\n";
+    private static final String END = "{\"type\":\"end\",\"status\":\"complete\"}\n";
+
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final List<HttpServer> servers = new ArrayList<>();
+    private LtqClient.Builder builder;
+
+    @BeforeEach
+    void startServers() throws IOException {
+        List<URI> urls = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            server.createContext("/", this::sendNextReply);
+            server.start();
+            servers.add(server);
+            urls.add(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
+        }
+        builder = LtqClient.newBuilder(urls).setResponseTimeout(Duration.ofSeconds(30));
+    }
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void resumesCutStreamOnAnotherServerWithCredentialAndRefreshedToken() {
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"row\",\"off", false));
+        replies.add(new Reply(200, ACCEPTED + "{\"type\":\"future\"}\n" + formatRow(1) + END, false));
+        AtomicInteger tokenCount = new AtomicInteger();
+        LtqClient client = builder.setTokenSupplier(() -> "t" + tokenCount.incrementAndGet())
+                .build();
+        QueryRequest query = QueryRequest.newBuilder("ASK {}")
+                .setPodCredential(new PodCredential.Bearer("pod"))
+                .build();
+
+        assertThat(describeEvents(client.submitQuery(query))).containsExactly("Accepted", "0", "1", "End");
+        Request resume = requests.get(1);
+        assertThat(resume.port()).isNotEqualTo(requests.get(0).port());
+        assertThat(resume.line()).isEqualTo("POST /v1/queries/q1/results?offset=1");
+        assertThat(resume.authorization()).isEqualTo("Bearer t2");
+        assertThat(resume.body()).isEqualTo("{\"podCredential\":{\"type\":\"bearer\",\"token\":\"pod\"}}");
+    }
+
+    @Test
+    void resumesSilentStreamThroughUnavailableReplies() {
+        replies.add(new Reply(201, ACCEPTED + formatRow(0), true));
+        replies.add(createProblem(ErrorCode.UNAVAILABLE));
+        replies.add(new Reply(200, ACCEPTED + END, false));
+        List<ConnectionAttempt> attempts = new ArrayList<>();
+
+        assertThat(describeEvents(builder.build().withObserver(attempts::add).submitQuery(QUERY)))
+                .containsExactly("Accepted", "0", "End");
+        assertThat(attempts).extracting(ConnectionAttempt::httpStatus).containsExactly(201, 503, 200);
+        assertThat(requests.get(2).line()).isEqualTo("GET /v1/queries/q1/results?offset=1");
+    }
+
+    @Test
+    void rejectsRepeatedOffset() {
+        replies.add(new Reply(200, ACCEPTED + formatRow(3) + formatRow(3) + END, false));
+
+        assertThatThrownBy(() -> describeEvents(builder.build().resumeQuery("q1", 3)))
+                .hasMessageContaining("offset 3, expected 4");
+    }
+
+    @Test
+    void retriesBusyOnlyWithBusyTimeout() {
+        replies.addAll(List.of(
+                createProblem(ErrorCode.BUSY), createProblem(ErrorCode.BUSY), new Reply(201, ACCEPTED + END, false)));
+
+        assertThatThrownBy(() -> builder.build().submitQuery(QUERY))
+                .isInstanceOfSatisfying(
+                        LtqException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
+        assertThat(describeEvents(
+                        builder.setBusyTimeout(Duration.ofMinutes(1)).build().submitQuery(QUERY)))
+                .containsExactly("Accepted", "End");
+    }
+
+    @Test
+    void throwsProblemDetailWithoutRetry() {
+        replies.add(createProblem(ErrorCode.QUERY_NOT_FOUND));
+
+        assertThatThrownBy(() -> builder.build().getStatus("q1"))
+                .isInstanceOf(LtqException.class)
+                .hasMessage("cause");
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void omitsMalformedTokenFromException() {
+        assertThatThrownBy(() ->
+                        builder.setTokenSupplier(() -> "secret\nx").build().getStatus("q1"))
+                .isInstanceOf(LtqException.class)
+                .hasMessageNotContaining("secret")
+                .hasNoCause();
+    }
+
+    @Test
+    void encodesParametersOfPlainCalls() {
+        replies.addAll(List.of(
+                new Reply(200, "{\"rowCount\":7}", false),
+                new Reply(200, "{\"start\":20}", false),
+                new Reply(202, "{}", false)));
+        LtqClient client = builder.build();
+
+        assertThat(client.getManifest("q1", Outcome.NOT_RDF, "a&b").rowCount()).isEqualTo(7);
+        assertThat(client.getRows("q1", 20, 10).start()).isEqualTo(20);
+        client.cancelQuery("q1");
+        assertThat(requests)
+                .extracting(Request::line)
+                .containsExactly(
+                        "GET /v1/queries/q1/manifest?outcome=not_rdf&urlPrefix=a%26b",
+                        "GET /v1/queries/q1/rows?start=20&limit=10", "DELETE /v1/queries/q1");
+    }
+
+    private void sendNextReply(HttpExchange exchange) throws IOException {
+        requests.add(new Request(
+                exchange.getLocalAddress().getPort(),
+                exchange.getRequestMethod() + " " + exchange.getRequestURI(),
+                exchange.getRequestHeaders().getFirst("Authorization"),
+                new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+        Reply reply = replies.remove();
+        exchange.getResponseHeaders().add("Retry-After", "0");
+        exchange.sendResponseHeaders(reply.status(), 0);
+        exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
+        exchange.getResponseBody().flush();
+        if (!reply.staysOpen()) {
+            exchange.close();
+        }
+    }
+
+    private static Reply createProblem(ErrorCode code) {
+        return new Reply(code.getHttpStatus(), "{\"code\":\"" + code.getWireName() + "\",\"detail\":\"cause\"}", false);
+    }
+
+    private static String formatRow(int offset) {
+        return "{\"type\":\"row\",\"offset\":" + offset + ",\"rank\":0,\"bindings\":{}}\n";
+    }
+
+    private static List<String> describeEvents(QueryStream stream) {
+        List<String> descriptions = new ArrayList<>();
+        try (stream) {
+            for (QueryEvent event : stream) {
+                descriptions.add(
+                        event instanceof QueryEvent.Row row
+                                ? String.valueOf(row.offset())
+                                : event.getClass().getSimpleName());
+            }
+        }
+        return descriptions;
+    }
+}
