@@ -1,0 +1,130 @@
+package io.ltq.engine.rdf;
+
+/** An absolute IRI in UTF-8, against which references are resolved as in RFC 3986, section 5.2. */
+final class BaseIri {
+    private final byte[] base;
+    private final int schemeEnd;
+    private final int pathStart;
+    private final int directoryEnd;
+    private final int pathEnd;
+    private final int queryEnd;
+
+    BaseIri(byte[] base) {
+        this.base = base;
+        schemeEnd = findSchemeEnd(base, 0, base.length);
+        pathEnd = findEither(base, schemeEnd, base.length, '?', '#');
+        pathStart = findPathStart(base, schemeEnd, pathEnd);
+        queryEnd = findEither(base, pathEnd, base.length, '#', '#');
+        directoryEnd = findDirectoryEnd(base, pathStart, pathEnd);
+    }
+
+    /**
+     * Appends the target of the reference that {@code source} holds from {@code start} to {@code end}.
+     *
+     * @param mayHaveDotSegment false if no dot starts the reference or follows a slash in it
+     */
+    void resolveReference(byte[] source, int start, int end, boolean mayHaveDotSegment, TermBuffer target) {
+        int targetStart = target.getSize();
+        if (start == end || source[start] == '#') {
+            target.appendRange(base, 0, queryEnd);
+            target.appendRange(source, start, end);
+        } else if (source[start] == '?') {
+            target.appendRange(base, 0, pathEnd);
+            target.appendRange(source, start, end);
+        } else {
+            appendInheritedPrefix(source, start, end, target);
+            target.appendRange(source, start, end);
+            if (mayHaveDotSegment) {
+                removeDotSegments(target, targetStart);
+            }
+        }
+    }
+
+    private void appendInheritedPrefix(byte[] source, int start, int end, TermBuffer target) {
+        if (source[start] == '/') {
+            target.appendRange(base, 0, hasAuthority(source, start, end) ? schemeEnd : pathStart);
+        } else if (findSchemeEnd(source, start, end) == start) {
+            target.appendRange(base, 0, directoryEnd);
+            if (pathStart == pathEnd && pathStart > schemeEnd) {
+                target.appendByte('/');
+            }
+        }
+    }
+
+    /** Rewrites in place the path of the IRI that ends {@code buffer}. A path without a leading slash is opaque. */
+    private static void removeDotSegments(TermBuffer buffer, int start) {
+        byte[] iri = buffer.getArray();
+        int end = buffer.getSize();
+        int pathEnd = findEither(iri, start, end, '?', '#');
+        int pathStart = findPathStart(iri, findSchemeEnd(iri, start, end), pathEnd);
+        if (pathStart == pathEnd || iri[pathStart] != '/') {
+            return;
+        }
+        int writeIndex = pathStart;
+        for (int slashIndex = pathStart; slashIndex < pathEnd; ) {
+            int segmentEnd = findEither(iri, slashIndex + 1, pathEnd, '/', '/');
+            int segmentLength = segmentEnd - slashIndex - 1;
+            if ((segmentLength == 1 || segmentLength == 2)
+                    && iri[slashIndex + 1] == '.'
+                    && iri[segmentEnd - 1] == '.') {
+                if (segmentLength == 2) {
+                    writeIndex = Math.max(pathStart, findDirectoryEnd(iri, pathStart, writeIndex) - 1);
+                }
+                if (segmentEnd == pathEnd) {
+                    iri[writeIndex++] = '/';
+                }
+            } else {
+                System.arraycopy(iri, slashIndex, iri, writeIndex, segmentLength + 1);
+                writeIndex += segmentLength + 1;
+            }
+            slashIndex = segmentEnd;
+        }
+        System.arraycopy(iri, pathEnd, iri, writeIndex, end - pathEnd);
+        buffer.truncateTo(writeIndex + end - pathEnd);
+    }
+
+    /** Returns the index after the scheme's colon, or {@code start} if there is no scheme. */
+    private static int findSchemeEnd(byte[] iri, int start, int end) {
+        for (int index = start; index < end; index++) {
+            int character = iri[index];
+            if (!TurtleCharacters.isAsciiLetter(character)) {
+                if (index > start && character == ':') {
+                    return index + 1;
+                }
+                if (index == start
+                        || !(TurtleCharacters.isDigit(character)
+                                || character == '+'
+                                || character == '-'
+                                || character == '.')) {
+                    break;
+                }
+            }
+        }
+        return start;
+    }
+
+    private static int findPathStart(byte[] iri, int schemeEnd, int pathEnd) {
+        return hasAuthority(iri, schemeEnd, pathEnd) ? findEither(iri, schemeEnd + 2, pathEnd, '/', '/') : schemeEnd;
+    }
+
+    private static boolean hasAuthority(byte[] iri, int start, int end) {
+        return end - start >= 2 && iri[start] == '/' && iri[start + 1] == '/';
+    }
+
+    /** Returns the index after the last slash of the range, or {@code start}. */
+    private static int findDirectoryEnd(byte[] iri, int start, int end) {
+        int index = end;
+        while (index > start && iri[index - 1] != '/') {
+            index--;
+        }
+        return index;
+    }
+
+    private static int findEither(byte[] iri, int start, int end, char first, char second) {
+        int index = start;
+        while (index < end && iri[index] != first && iri[index] != second) {
+            index++;
+        }
+        return index;
+    }
+}
