@@ -1,0 +1,132 @@
+package io.ltq.engine.rdf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.riot.Lang;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DocumentParserTest {
+    private static final String TRIPLE = "_:a <https://vocabulary.example/name> \"Zoë\"";
+    private static final Graph EXPECTED = ParsedGraph.parseWithJena(TRIPLE + " .", Lang.TURTLE);
+    private static final String RDF_XML = "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'>\n"
+            + "<rdf:Description><name xmlns='https://vocabulary.example/'>Zoë</name></rdf:Description></rdf:RDF>";
+
+    private static String writeSample(RdfSyntax syntax) {
+        return switch (syntax) {
+            case TURTLE, N_TRIPLES -> TRIPLE + " .\n";
+            case N_QUADS -> TRIPLE + " <https://pod.example/graph> .\n";
+            case TRIG -> "<graph> {\n" + TRIPLE + " }";
+            case JSON_LD -> "{\n\"https://vocabulary.example/name\": \"Zoë\"}";
+            case RDF_XML -> RDF_XML;
+        };
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void readsCleanAndWindowsStyleBodies(RdfSyntax syntax) {
+        ParsedGraph.parseText(syntax.getMediaType(), writeSample(syntax)).assertIsomorphicTo(EXPECTED, "clean");
+        ParsedGraph.parseText(
+                        syntax.getMediaType().toUpperCase(Locale.ROOT) + "; Charset=\"UTF-8\"",
+                        "\uFEFF" + writeSample(syntax).replace("\n", "\r\n"))
+                .assertIsomorphicTo(EXPECTED, "byte order mark and CRLF");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void rejectsTruncatedBodies(RdfSyntax syntax) {
+        String sample = writeSample(syntax);
+        assertThat(ParsedGraph.parseText(syntax.getMediaType(), sample.substring(0, sample.length() - 5))
+                        .result())
+                .isInstanceOf(ParseResult.Malformed.class);
+    }
+
+    @Test
+    void decodesDeclaredCharset() {
+        byte[] body = writeSample(RdfSyntax.TURTLE).getBytes(StandardCharsets.ISO_8859_1);
+        ParsedGraph.parseSource(
+                        new SourceDocument(ParsedGraph.BASE, "text/turtle;charset=iso-8859-1", body),
+                        JsonLdContexts.EMPTY)
+                .assertIsomorphicTo(EXPECTED, "Latin-1");
+    }
+
+    @Test
+    void scopesBlankNodesByUrlAndKeepsOnlyFilteredPredicates() {
+        TermDictionary dictionary = new TermDictionary();
+        DocumentParser parser = new DocumentParser(
+                dictionary, PredicateFilter.of(dictionary, IntList.of(dictionary.internIri("urn:kept"))));
+        IntArrayList triples = new IntArrayList();
+        for (String url : List.of("https://pod.example/1", "https://pod.example/2", "https://pod.example/1")) {
+            parser.parseDocument(
+                    new SourceDocument(url, "text/turtle", "_:b0 <urn:dropped> 1; <urn:kept> [].".getBytes(UTF_8)),
+                    JsonLdContexts.EMPTY,
+                    triples);
+        }
+        assertThat(triples.toIntArray()).containsExactly(2, 1, 3, 4, 1, 5, 2, 1, 3);
+    }
+
+    @Test
+    void forgetsPrefixesBetweenDocuments() {
+        DocumentParser parser = new DocumentParser(new TermDictionary(), PredicateFilter.ALL);
+        List<ParseResult> results = Stream.of("PREFIX p: <urn:> p:a p:b p:c.", "p:a p:b p:c.")
+                .map(text -> parser.parseDocument(
+                        new SourceDocument(ParsedGraph.BASE, "text/turtle", text.getBytes(UTF_8)),
+                        JsonLdContexts.EMPTY,
+                        new IntArrayList()))
+                .toList();
+        assertThat(results).containsExactly(ParseResult.PARSED, new ParseResult.Malformed("line 1: undeclared prefix"));
+    }
+
+    @Test
+    void asksCallerForRemoteContexts() {
+        SourceDocument source = new SourceDocument(
+                ParsedGraph.BASE,
+                "application/ld+json",
+                "{\"@context\": \"/context\", \"name\": \"Zoë\"}".getBytes(UTF_8));
+        assertThat(ParsedGraph.parseSource(source, JsonLdContexts.EMPTY).result())
+                .isEqualTo(new ParseResult.NeedsContext("https://pod.example/context"));
+        Map<String, byte[]> contexts = Map.of(
+                "https://pod.example/context",
+                "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}".getBytes(UTF_8));
+        ParsedGraph.parseSource(source, contexts::get).assertIsomorphicTo(EXPECTED, "with context");
+    }
+
+    @Test
+    void neverReadsLocalFiles(@TempDir Path directory) throws IOException {
+        URI file = Files.writeString(directory.resolve("context.json"), "{\"@context\": {\"@vocab\": \"urn:secret:\"}}")
+                .toUri();
+        assertThat(ParsedGraph.parseText("application/ld+json", "{\"@context\": \"" + file + "\", \"name\": 1}")
+                        .result())
+                .isInstanceOf(ParseResult.Malformed.class);
+        String xml = "<!DOCTYPE r [<!ENTITY e SYSTEM '" + file + "'>]>" + RDF_XML.replace("Zoë", "&e;");
+        assertThat(ParsedGraph.parseText("application/rdf+xml", xml).graph().toString())
+                .doesNotContain("secret");
+    }
+
+    @Test
+    void refusesDeepNestingAndPrefixExpansion() {
+        String nested = "<a> <b> " + "[ <b> ".repeat(100_000) + "1" + "]".repeat(100_000) + ".";
+        String expanding = "PREFIX : <urn:" + "x".repeat(100_000) + "> :a :b " + ":c,".repeat(10_000) + ":d.";
+        assertThat(List.of(
+                        ParsedGraph.parseText("text/turtle", nested),
+                        ParsedGraph.parseText("application/trig", nested),
+                        ParsedGraph.parseText("text/turtle", expanding)))
+                .extracting(ParsedGraph::result)
+                .hasOnlyElementsOfType(ParseResult.TooLarge.class);
+    }
+}
