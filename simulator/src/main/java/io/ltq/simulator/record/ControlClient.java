@@ -1,0 +1,57 @@
+package io.ltq.simulator.record;
+
+import io.ltq.api.Json;
+import io.ltq.simulator.world.WorldDescriptor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.List;
+
+/**
+ * A blocking client of the control endpoints of all processes that serve one world. A failed call throws
+ * {@link UncheckedIOException}. Thread-safe.
+ */
+public final class ControlClient {
+    private static final int TIMEOUT_MILLIS = 30_000;
+
+    private final List<String> controlUrls;
+
+    public ControlClient(List<String> controlUrls) {
+        this.controlUrls = List.copyOf(controlUrls);
+    }
+
+    public WorldDescriptor fetchWorldDescriptor() {
+        return sendRequest("GET", controlUrls.get(0), "/world", WorldDescriptor.class);
+    }
+
+    /** Returns the merged report of all processes. */
+    public SimulatorReport fetchReport() {
+        return controlUrls.stream()
+                .map(controlUrl -> sendRequest("GET", controlUrl, "/report", SimulatorReport.class))
+                .reduce(SimulatorReport::mergeWith)
+                .orElseThrow();
+    }
+
+    /** Sets the figures of all processes to zero. The sliding windows and the request log are kept. */
+    public void resetRecords() {
+        controlUrls.forEach(controlUrl -> sendRequest("DELETE", controlUrl, "/report", SimulatorReport.class));
+    }
+
+    private static <T> T sendRequest(String method, String controlUrl, String path, Class<T> responseType) {
+        URI uri = URI.create(controlUrl).resolve(path);
+        try {
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setRequestMethod(method);
+            connection.setConnectTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(TIMEOUT_MILLIS);
+            try (InputStream body = connection.getInputStream()) {
+                return Json.MAPPER.readValue(body, responseType);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("simulator request " + method + " " + uri + " failed: " + e, e);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.ltq.simulator.world;
+
+import io.ltq.api.WireNamed;
+
+/** The queries of the workload. Each names one IRI, its seed, and is meant for the default {@code query} rule. */
+public enum QueryShape implements WireNamed {
+    /** Posts of followees that mention the viewer's city, newest first, with one row per like or comment. */
+    ORDERED,
+    /** {@link #ORDERED} without ORDER BY. */
+    UNORDERED,
+    /** The newest 20 of those posts, with their like and comment counts. */
+    TOP_20,
+    /** {@link #ORDERED}, including the posts that followees share: 200,000 in the case of the hub. */
+    HUB,
+    /** The celebrity's recent posts: six documents of one pod. */
+    CELEBRITY;
+
+    private static final String PREFIXES = "PREFIX sn: <" + World.VOCABULARY + ">\n"
+            + "PREFIX dc: <http://purl.org/dc/terms/>\n"
+            + "PREFIX foaf: <http://xmlns.com/foaf/0.1/>\n";
+    private static final String REACTION_COLUMNS = "?liker ?comment ?commentText";
+    private static final String COUNT_COLUMNS = "(COUNT(?liker) AS ?likeCount) (COUNT(?commentText) AS ?commentCount)";
+    private static final String OWN_POSTS = "?author sn:post ?post .";
+    private static final String OWN_AND_SHARED_POSTS = "{ ?author sn:post ?post } UNION { ?author sn:shares ?post }";
+    private static final String NEWEST_FIRST = "ORDER BY DESC(?created)\n";
+
+    String formatQuery(String seed) {
+        String query = switch (this) {
+            case ORDERED -> formatHomepage(seed, REACTION_COLUMNS, OWN_POSTS) + NEWEST_FIRST;
+            case UNORDERED -> formatHomepage(seed, REACTION_COLUMNS, OWN_POSTS);
+            case TOP_20 ->
+                formatHomepage(seed, COUNT_COLUMNS, OWN_POSTS) + "GROUP BY ?post ?created ?authorName ?text\n"
+                        + NEWEST_FIRST + "LIMIT 20\n";
+            case HUB -> formatHomepage(seed, REACTION_COLUMNS, OWN_AND_SHARED_POSTS) + NEWEST_FIRST;
+            case CELEBRITY -> """
+                    SELECT ?post ?created ?authorName ?text WHERE {
+                      <%s> foaf:name ?authorName ; sn:post ?post .
+                      ?post dc:created ?created ; sn:text ?text .
+                    }
+                    """.formatted(seed);
+        };
+        return PREFIXES + query;
+    }
+
+    private static String formatHomepage(String webId, String extraColumns, String postPattern) {
+        return """
+                SELECT ?post ?created ?authorName ?text %s WHERE {
+                  <%s> sn:city ?city ; sn:followList ?list .
+                  ?list sn:follows ?author .
+                  ?author foaf:name ?authorName .
+                  %s
+                  ?post sn:mentions ?city ; dc:created ?created ; sn:text ?text .
+                  OPTIONAL {
+                    { ?post sn:like ?like . ?like sn:likedBy ?liker }
+                    UNION
+                    { ?post sn:comment ?comment . ?comment sn:text ?commentText }
+                  }
+                }
+                """.formatted(extraColumns, webId, postPattern);
+    }
+}
