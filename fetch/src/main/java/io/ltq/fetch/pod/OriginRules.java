@@ -1,0 +1,13 @@
+package io.ltq.fetch.pod;
+
+/**
+ * What the fetch policy says about one origin.
+ *
+ * @param origin a value of {@link DocumentUrl#getOrigin}
+ * @param blocked whether the origin is refused whatever its address
+ * @param allowed whether the origin is exempt from the address guard
+ * @param acceptsBearer whether a bearer token may be sent to it
+ * @param http2PriorKnowledge whether a plain connection to it starts with the HTTP/2 preface
+ */
+public record OriginRules(
+        String origin, boolean blocked, boolean allowed, boolean acceptsBearer, boolean http2PriorKnowledge) {}

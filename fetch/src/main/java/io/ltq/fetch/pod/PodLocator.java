@@ -1,0 +1,113 @@
+package io.ltq.fetch.pod;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.fetch.FetchPolicy;
+import java.net.URLDecoder;
+import java.text.Normalizer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
+public final class PodLocator {
+    private static final Pattern REPEATED_SLASHES = Pattern.compile("//+");
+
+    private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
+
+    private final FetchPolicy policy;
+    private final OriginSet allowedOrigins;
+    private final OriginSet bearerOrigins;
+    private final OriginSet http2Origins;
+    private final Map<String, NamedOrigin> namedOrigins = new HashMap<>();
+    private final List<UrlPattern> wildcardHostPatterns;
+
+    private PodLocator(FetchPolicy policy) {
+        this.policy = policy;
+        allowedOrigins = new OriginSet(policy.allowedOrigins(), "--allow-origin");
+        bearerOrigins = new OriginSet(policy.bearerOrigins(), "--bearer-origin");
+        http2Origins = new OriginSet(policy.http2Origins(), "--http2-origin");
+        // Of two patterns that match, the one with more path segments applies, whatever their order in the policy.
+        List<UrlPattern> patterns = policy.podPatterns().stream()
+                .map(text -> UrlPattern.parse(text, "--pod-pattern"))
+                .sorted(Comparator.comparingInt(pattern -> -pattern.getPath().split("/", -1).length))
+                .toList();
+        wildcardHostPatterns =
+                patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
+        for (UrlPattern pattern : patterns) {
+            String origin = pattern.getOrigin();
+            if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(origin)) {
+                List<UrlPattern> applicable = patterns.stream()
+                        .filter(other -> other.matchesOrigin(origin))
+                        .toList();
+                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), getRules(origin), applicable));
+            }
+        }
+    }
+
+    /**
+     * Compiles {@code policy}.
+     *
+     * @throws IllegalArgumentException with the option and the value, if a pattern or origin is invalid
+     */
+    public static PodLocator of(FetchPolicy policy) {
+        return new PodLocator(policy);
+    }
+
+    public FetchPolicy getPolicy() {
+        return policy;
+    }
+
+    /** Returns the number of origins that pod patterns name without a wildcard. */
+    public int getNamedOriginCount() {
+        return namedOrigins.size();
+    }
+
+    /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
+    public int getShard(String iri) {
+        DocumentUrl url = DocumentUrl.parse(iri);
+        return url == null ? 0 : locatePod(url).getShard();
+    }
+
+    public PodLocation locatePod(DocumentUrl url) {
+        String origin = url.getOrigin();
+        NamedOrigin named = namedOrigins.get(origin);
+        OriginRules rules = named == null ? getRules(origin) : named.rules();
+        int originIndex = named == null ? -1 : named.index();
+        String identityForm = toIdentityForm(url);
+        for (UrlPattern pattern : named == null ? wildcardHostPatterns : named.patterns()) {
+            int end = pattern.matchPath(identityForm, url.pathStart());
+            if (end >= 0 && (named != null || pattern.matchesOrigin(origin))) {
+                String podKey = identityForm.substring(0, end).toLowerCase(Locale.ROOT);
+                return new PodLocation(podKey, rules, true, originIndex);
+            }
+        }
+        return new PodLocation(origin, rules, false, originIndex);
+    }
+
+    /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */
+    public OriginRules getRules(String origin) {
+        boolean allowed = allowedOrigins.contains(origin);
+        boolean blocked = !allowed && (policy.allowedOriginsOnly() || !origin.startsWith("https:"));
+        return new OriginRules(origin, blocked, allowed, bearerOrigins.contains(origin), http2Origins.contains(origin));
+    }
+
+    /**
+     * Returns {@code url} without query, escapes and repeated slashes. RFC 3986 distinguishes such URLs but many
+     * servers do not, and counting two pods as one never exceeds the limit.
+     */
+    public static String toIdentityForm(DocumentUrl url) {
+        String text = url.getTextWithoutQuery();
+        if (text.indexOf('%') < 0 && text.indexOf("//", url.pathStart()) < 0) {
+            return text;
+        }
+        String path = URLDecoder.decode(text.substring(url.pathStart()).replace("+", "%2B"), UTF_8);
+        return url.getOrigin()
+                + REPEATED_SLASHES
+                        .matcher(Normalizer.normalize(path, Normalizer.Form.NFC))
+                        .replaceAll("/");
+    }
+}
