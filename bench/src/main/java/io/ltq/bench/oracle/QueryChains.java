@@ -1,0 +1,57 @@
+package io.ltq.bench.oracle;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.TriplePath;
+
+/** Builds the automaton of the {@code query} rule by enumerating every chain of patterns that starts at a seed. */
+final class QueryChains {
+    private final QueryPatterns patterns;
+    private final Set<Node> visitedNodes = new HashSet<>();
+    private final Set<TriplePath> usedPatterns = new HashSet<>();
+
+    private QueryChains(QueryPatterns patterns) {
+        this.patterns = patterns;
+    }
+
+    static PathState buildAutomaton(QueryPatterns patterns, Node seed) {
+        QueryChains chains = new QueryChains(patterns);
+        PathState start = new PathState();
+        chains.extendChain(start, seed);
+        patterns.getVariablesBoundTo(seed).forEach(variable -> chains.extendChain(start, variable));
+        return start;
+    }
+
+    private void extendChain(PathState state, Node node) {
+        visitedNodes.add(node);
+        for (TriplePath pattern : patterns.getPatterns()) {
+            if (usedPatterns.add(pattern)) {
+                if (pattern.getSubject().equals(node)) {
+                    appendPattern(state, pattern, true, pattern.getObject());
+                }
+                if (pattern.getObject().equals(node)) {
+                    appendPattern(state, pattern, false, pattern.getSubject());
+                }
+                usedPatterns.remove(pattern);
+            }
+        }
+        visitedNodes.remove(node);
+    }
+
+    private void appendPattern(PathState state, TriplePath pattern, boolean isForward, Node nextNode) {
+        if (nextNode.isVariable() && visitedNodes.contains(nextNode)) {
+            return;
+        }
+        PathState target = new PathState();
+        if (pattern.isTriple() && pattern.getPredicate().isVariable()) {
+            state.addStep(Node.ANY, List.of(), isForward, target);
+        } else {
+            state.addPath(pattern.getPath(), isForward, target);
+        }
+        if (nextNode.isVariable()) {
+            extendChain(target, nextNode);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.ltq.bench.oracle;
+
+import io.ltq.api.Reachability;
+import io.ltq.api.Reachability.Rule;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.path.PathParser;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the URLs that a reachability rule reaches from the seeds through a fixed set of documents. */
+public final class ReachabilityClosure {
+    /** A term in a state of the rule's automaton, with the document in which the previous step found it. */
+    private record Position(
+            Node term, PathState state, @Nullable String sourceUrl) {}
+
+    private static final Pattern DOCUMENT_URL = Pattern.compile("(?i)https?://[^#]*");
+
+    private final Reachability reachability;
+    private final DocumentGraphs documents;
+    private final Set<String> reachedUrls = new LinkedHashSet<>();
+    private final Queue<String> pendingUrls = new ArrayDeque<>();
+    private final Set<Position> visitedPositions = new HashSet<>();
+    private final Queue<Position> pendingPositions = new ArrayDeque<>();
+    private final Map<PathState, List<PathState.Step>> stepsByState = new HashMap<>();
+
+    private ReachabilityClosure(Reachability reachability, DocumentGraphs documents) {
+        this.reachability = reachability;
+        this.documents = documents;
+    }
+
+    public static Set<String> computeUrls(
+            Query query, List<String> seeds, Reachability reachability, DocumentGraphs documents) {
+        ReachabilityClosure closure = new ReachabilityClosure(reachability, documents);
+        QueryPatterns patterns = new QueryPatterns(query);
+        List<Node> seedTerms = seeds.stream().map(NodeFactory::createURI).toList();
+        for (Node seed : seedTerms) {
+            closure.addUrl(getDocumentUrl(seed));
+            closure.addPosition(new Position(seed, closure.buildAutomaton(query, patterns, seed), null));
+        }
+        while (!closure.pendingPositions.isEmpty()) {
+            closure.expandPosition(closure.pendingPositions.remove());
+        }
+        LinkSelector selector = new LinkSelector(reachability.rule(), patterns, seedTerms);
+        while (!closure.pendingUrls.isEmpty()) {
+            selector.selectLinks(documents.getGraph(closure.pendingUrls.remove()))
+                    .forEach(closure::addLink);
+        }
+        return closure.reachedUrls;
+    }
+
+    private PathState buildAutomaton(Query query, QueryPatterns patterns, Node seed) {
+        if (reachability.rule() == Rule.QUERY) {
+            return QueryChains.buildAutomaton(patterns, seed);
+        }
+        PathState start = new PathState();
+        if (reachability.rule() == Rule.PATH) {
+            start.addPath(PathParser.parse(reachability.path(), query.getPrologue()), true, new PathState());
+        }
+        return start;
+    }
+
+    private void expandPosition(Position position) {
+        List<PathState.Step> steps = stepsByState.computeIfAbsent(position.state(), PathState::listNextSteps);
+        if (steps.isEmpty() && reachability.rule() != Rule.PATH) {
+            return;
+        }
+        addLink(position.term());
+        takeSteps(position.term(), steps, position.sourceUrl());
+        takeSteps(position.term(), steps, getDocumentUrl(position.term()));
+    }
+
+    private void takeSteps(Node term, List<PathState.Step> steps, @Nullable String url) {
+        if (url == null || !reachedUrls.contains(url)) {
+            return;
+        }
+        for (PathState.Step step : steps) {
+            for (Triple triple : step.findTriples(documents.getGraph(url), term)) {
+                addPosition(
+                        new Position(step.isForward() ? triple.getObject() : triple.getSubject(), step.target(), url));
+            }
+        }
+    }
+
+    private void addPosition(Position position) {
+        if (visitedPositions.add(position)) {
+            pendingPositions.add(position);
+        }
+    }
+
+    private void addLink(Node term) {
+        String url = getDocumentUrl(term);
+        List<String> prefixes = reachability.within();
+        if (url != null && (prefixes == null || prefixes.stream().anyMatch(url::startsWith))) {
+            addUrl(url);
+        }
+    }
+
+    private void addUrl(@Nullable String firstUrl) {
+        for (String url = firstUrl; url != null && reachedUrls.add(url); url = documents.getRedirectTarget(url)) {
+            pendingUrls.add(url);
+        }
+    }
+
+    private static @Nullable String getDocumentUrl(Node term) {
+        if (!term.isURI()) {
+            return null;
+        }
+        Matcher matcher = DOCUMENT_URL.matcher(term.getURI());
+        return matcher.lookingAt() ? matcher.group() : null;
+    }
+}

@@ -1,0 +1,47 @@
+package io.ltq.bench.record;
+
+import io.ltq.api.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Appends query records to a new file of gzipped JSON lines. Each line is a gzip member of its own, so callers compress
+ * in parallel and the file is readable whenever the process ends. Thread-safe.
+ */
+public final class RecordWriter implements Closeable {
+    static final String FILE_SUFFIX = ".queries.ndjson.gz";
+
+    private final OutputStream file;
+
+    public RecordWriter(Path directory, String name) throws IOException {
+        Files.createDirectories(directory);
+        this.file = Files.newOutputStream(directory.resolve(name + FILE_SUFFIX), StandardOpenOption.CREATE_NEW);
+    }
+
+    public void writeRecord(QueryRecord record) {
+        try {
+            ByteArrayOutputStream member = new ByteArrayOutputStream();
+            try (OutputStream gzip = new GZIPOutputStream(member)) {
+                gzip.write(Json.MAPPER.writeValueAsBytes(record));
+                gzip.write('\n');
+            }
+            synchronized (file) {
+                member.writeTo(file);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

@@ -1,0 +1,22 @@
+package io.ltq.bench.verify;
+
+import io.ltq.api.ManifestEntry;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What pods serve to the user of one query. */
+public interface DocumentSource {
+    /** A response body after content decoding. */
+    record Body(String contentType, byte[] bytes) {}
+
+    /**
+     * Returns every body that the user could have obtained for a {@code read} entry, the most likely first. The
+     * verifier takes the one with the entry's hash, and reports a violation of isolation if there is none.
+     */
+    Stream<Body> findBodies(ManifestEntry entry);
+
+    /** Returns the remote JSON-LD context at {@code url}, or null if there is none. */
+    default byte @Nullable [] findJsonLdContext(String url) {
+        return null;
+    }
+}
