@@ -1,12 +1,12 @@
 package io.ltq.api;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Declares which documents a query may read.
  *
+ * @param rule null in a request that leaves the choice to the engine; never null in an event or a manifest
  * @param path the SPARQL property path of the {@code path} rule
  * @param within URL prefixes that narrow the rule; null for no restriction
  */
@@ -23,7 +23,9 @@ public record Reachability(
     }
 
     public Reachability {
-        rule = Objects.requireNonNullElse(rule, path == null ? Rule.QUERY : Rule.PATH);
+        if (rule == null && path != null) {
+            rule = Rule.PATH;
+        }
     }
 
     public static Reachability ofRule(Rule rule) {
