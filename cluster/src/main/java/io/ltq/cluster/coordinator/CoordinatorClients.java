@@ -1,0 +1,94 @@
+package io.ltq.cluster.coordinator;
+
+import io.ltq.cluster.ClusterCertificates;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryUntilElapsed;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the clients of one coordinator ensemble. Constructing it also sets the TLS mode of the ZooKeeper clients that
+ * libraries create in this process, such as a bookie's. The caller closes each client. Thread-safe.
+ */
+public final class CoordinatorClients {
+    /** Shorter sessions do not survive a leader election. */
+    public static final int SESSION_TIMEOUT_MS = 6000;
+
+    private static final int MIN_RETRY_DELAY_MS = 50;
+    private static final int MAX_RETRY_DELAY_MS = 200;
+    private static final int MAX_RETRY_COUNT = 100;
+
+    private final List<CoordinatorAddress> addresses;
+
+    public CoordinatorClients(List<CoordinatorAddress> addresses, @Nullable ClusterCertificates certificates) {
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("at least one coordinator address is required");
+        }
+        this.addresses = List.copyOf(addresses);
+        ZooKeeperTls.configureProcess(certificates);
+    }
+
+    /** Takes the addresses as {@code HOST:PORT[,HOST:PORT...]}. */
+    public CoordinatorClients(String connectString, @Nullable ClusterCertificates certificates) {
+        this(
+                Arrays.stream(connectString.split(","))
+                        .map(CoordinatorAddress::parse)
+                        .toList(),
+                certificates);
+    }
+
+    public List<CoordinatorAddress> getAddresses() {
+        return addresses;
+    }
+
+    public String getConnectString() {
+        return addresses.stream().map(CoordinatorAddress::toString).collect(Collectors.joining(","));
+    }
+
+    /** Returns a started client, which connects in the background and retries an operation for one session timeout. */
+    public CuratorFramework createCurator() {
+        CuratorFramework client = CuratorFrameworkFactory.builder()
+                .connectString(getConnectString())
+                .ensembleTracker(false)
+                .sessionTimeoutMs(SESSION_TIMEOUT_MS)
+                .connectionTimeoutMs(SESSION_TIMEOUT_MS)
+                .retryPolicy(new RetryUntilElapsed(SESSION_TIMEOUT_MS, MIN_RETRY_DELAY_MS))
+                .defaultData(new byte[0])
+                .build();
+        client.start();
+        return client;
+    }
+
+    /**
+     * Returns a connected client for BookKeeper that replaces an expired session. BookKeeper's default client backs off
+     * for a whole session timeout, which turns an election into a stall of 7 to 9 s.
+     */
+    public ZooKeeper createRetryingZooKeeper() throws IOException, InterruptedException {
+        try {
+            return ZooKeeperClient.newBuilder()
+                    .connectString(getConnectString())
+                    .sessionTimeoutMs(SESSION_TIMEOUT_MS)
+                    .connectRetryPolicy(new BoundExponentialBackoffRetryPolicy(
+                            MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS, Integer.MAX_VALUE))
+                    .operationRetryPolicy(new BoundExponentialBackoffRetryPolicy(
+                            MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS, MAX_RETRY_COUNT))
+                    .build();
+        } catch (KeeperException e) {
+            throw new IOException("cannot connect to the coordinators at " + getConnectString(), e);
+        }
+    }
+
+    /** Returns a client for one session with the coordinator at {@code address}; it connects in the background. */
+    public ZooKeeper createSession(CoordinatorAddress address, Watcher watcher) throws IOException {
+        return new ZooKeeper(address.toString(), SESSION_TIMEOUT_MS, watcher);
+    }
+}

@@ -1,0 +1,84 @@
+package io.ltq.cluster.coordinator;
+
+import io.ltq.cluster.ClusterCertificates;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ltq coordinator}: runs one coordinator until the process is terminated. */
+@Command(
+        name = "coordinator",
+        mixinStandardHelpOptions = true,
+        description = "Runs one coordinator (a ZooKeeper server) of a multi-machine cluster.",
+        footer = {
+            "",
+            "Example, on the second of three machines:",
+            "  ltq coordinator --data-dir /var/lib/ltq/coordinator --bootstrap",
+            "  ltq coordinator --data-dir /var/lib/ltq/coordinator --index 1 \\",
+            "    --ensemble c0:2181,c1:2181,c2:2181 --certificates /etc/ltq/certificates"
+        })
+public final class CoordinatorCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorCommand.class);
+
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Directory for snapshots and the transaction log.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(
+            names = "--ensemble",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "127.0.0.1:2181",
+            description =
+                    "All coordinators, in the same order on each. Each uses PORT to PORT+3. Default: ${DEFAULT-VALUE}.")
+    private List<String> ensemble = List.of();
+
+    @Option(names = "--index", paramLabel = "N", description = "Position of this coordinator in --ensemble, from 0.")
+    private int index;
+
+    @Option(
+            names = "--certificates",
+            paramLabel = "DIR",
+            description = "Directory written by 'ltq cluster certificates'. Required beyond loopback.")
+    private @Nullable Path certificateDirectory;
+
+    @Option(
+            names = "--bootstrap",
+            description = "Prepare an empty --data-dir for the first start of a new ensemble, and exit."
+                    + " Never use it for a member that replaces a lost one.")
+    private boolean bootstrap;
+
+    @Option(
+            names = "--trust-data-dir",
+            description =
+                    "Vote without asking the other coordinators whether --data-dir is current. For a restart while"
+                            + " another coordinator is lost; with an old copy of the directory it can lose committed writes.")
+    private boolean trustDataDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        if (bootstrap) {
+            Coordinator.bootstrap(dataDirectory);
+            return 0;
+        }
+        Coordinator coordinator = Coordinator.start(new CoordinatorConfig(
+                dataDirectory,
+                ensemble.stream().map(CoordinatorAddress::parse).toList(),
+                index,
+                certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory),
+                trustDataDirectory));
+        Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "ltq-coordinator-shutdown"));
+        LOG.info("Coordinator {} of {} listens on {}", index, ensemble, coordinator.getConnectString());
+        coordinator.awaitTermination();
+        return 0;
+    }
+}

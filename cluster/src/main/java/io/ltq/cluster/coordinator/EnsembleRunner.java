@@ -1,0 +1,105 @@
+package io.ltq.cluster.coordinator;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an ensemble member, which loads its data but stays out of elections until {@link VotingGuard} allows it. */
+final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(EnsembleRunner.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int POLLS_PER_WARNING = 200;
+
+    private final CoordinatorConfig config;
+    private final ReplicaStatusEndpoint statusEndpoint;
+    private Runnable startListener = () -> {};
+    private volatile boolean voting;
+    private volatile boolean closed;
+
+    EnsembleRunner(CoordinatorConfig config) throws IOException {
+        this.config = config;
+        this.statusEndpoint = new ReplicaStatusEndpoint(config.getAddress(), config.certificates());
+    }
+
+    @Override
+    public void runServer(QuorumPeerConfig settings, IntConsumer startListener)
+            throws IOException, AdminServerException {
+        this.startListener = () -> startListener.accept(config.getAddress().clientPort());
+        runFromConfig(settings);
+    }
+
+    @Override
+    protected QuorumPeer getQuorumPeer() throws SaslException {
+        return new QuorumPeer() {
+            @Override
+            public synchronized void start() {
+                super.start();
+                if (closed) {
+                    shutdown();
+                }
+            }
+
+            @Override
+            public synchronized void startLeaderElection() {
+                if (!voting) {
+                    statusEndpoint.startServing(() -> readStatus(this));
+                    startListener.run();
+                    waitUntilVotingIsSafe(readStatus(this));
+                    voting = true;
+                }
+                super.startLeaderElection();
+            }
+        };
+    }
+
+    private ReplicaStatus readStatus(QuorumPeer peer) {
+        try {
+            return new ReplicaStatus(peer.getCurrentEpoch(), peer.getLastLoggedZxid(), voting);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void waitUntilVotingIsSafe(ReplicaStatus ownStatus) {
+        VotingGuard guard = new VotingGuard(config.ensemble().size(), config.index(), ownStatus);
+        for (int pollCount = 1; !config.trustDataDirectory() && !guard.mayVote(); pollCount++) {
+            for (int index = 0; index < config.ensemble().size(); index++) {
+                if (index != config.index()) {
+                    guard.recordStatus(
+                            index, statusEndpoint.fetchStatus(config.ensemble().get(index)));
+                }
+            }
+            if (pollCount % POLLS_PER_WARNING == 0) {
+                LOG.warn(
+                        "Not voting until the other coordinators of {} confirm that {} is not an old copy."
+                                + " If one is lost for good and this directory is current, use --trust-data-dir once",
+                        config.ensemble(),
+                        config.dataDirectory());
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            if (closed) {
+                throw new CancellationException("the coordinator was closed before it voted");
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        statusEndpoint.close();
+        QuorumPeer peer = quorumPeer;
+        if (peer != null) {
+            peer.shutdown();
+        }
+    }
+}

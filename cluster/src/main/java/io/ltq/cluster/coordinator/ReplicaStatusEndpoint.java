@@ -1,0 +1,91 @@
+package io.ltq.cluster.coordinator;
+
+import io.ltq.cluster.ClusterCertificates;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.function.Supplier;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLServerSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges {@link ReplicaStatus} between coordinators: the server writes it to every connection and closes that.
+ * ZooKeeper's own status commands answer only while there is a leader. Thread-safe.
+ */
+final class ReplicaStatusEndpoint implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaStatusEndpoint.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int TIMEOUT_MS = 2000;
+
+    private final SocketFactory clientSockets;
+    private final ServerSocket serverSocket;
+
+    ReplicaStatusEndpoint(CoordinatorAddress address, @Nullable ClusterCertificates certificates) throws IOException {
+        if (certificates == null) {
+            clientSockets = SocketFactory.getDefault();
+            serverSocket = new ServerSocket();
+        } else {
+            SSLContext context = certificates.createJdkContext();
+            clientSockets = context.getSocketFactory();
+            serverSocket = context.getServerSocketFactory().createServerSocket();
+            ((SSLServerSocket) serverSocket).setNeedClientAuth(true);
+        }
+        serverSocket.bind(new InetSocketAddress(address.host(), address.getStatusPort()));
+    }
+
+    void startServing(Supplier<ReplicaStatus> statusSupplier) {
+        Thread thread = new Thread(() -> acceptConnections(statusSupplier), "ltq-coordinator-status");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void acceptConnections(Supplier<ReplicaStatus> statusSupplier) {
+        while (!serverSocket.isClosed()) {
+            try (Socket socket = serverSocket.accept()) {
+                socket.setSoTimeout(TIMEOUT_MS);
+                ReplicaStatus status = statusSupplier.get();
+                DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+                output.writeInt(FORMAT_VERSION);
+                output.writeLong(status.epoch());
+                output.writeLong(status.zxid());
+                output.writeBoolean(status.voting());
+                output.flush();
+            } catch (IOException e) {
+                LOG.debug("Cannot serve a status request", e);
+            }
+        }
+    }
+
+    /** Returns the status of the coordinator at {@code address}, or null if it does not answer. */
+    @Nullable
+    ReplicaStatus fetchStatus(CoordinatorAddress address) {
+        try (Socket socket = clientSockets.createSocket()) {
+            socket.setSoTimeout(TIMEOUT_MS);
+            socket.connect(new InetSocketAddress(address.host(), address.getStatusPort()), TIMEOUT_MS);
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            return input.readInt() == FORMAT_VERSION
+                    ? new ReplicaStatus(input.readLong(), input.readLong(), input.readBoolean())
+                    : null;
+        } catch (IOException e) {
+            LOG.debug("Cannot fetch the status of coordinator {}", address, e);
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            serverSocket.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close the status port", e);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.ltq.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.cluster.ClusterCertificates;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class CoordinatorTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void standaloneServerKeepsWritesAcrossRestart() throws Exception {
+        CoordinatorConfig config = CoordinatorConfig.createStandalone(directory, 0);
+        try (Coordinator coordinator = Coordinator.start(config)) {
+            createZnode(new CoordinatorClients(coordinator.getConnectString(), null), "/committed");
+        }
+        try (Coordinator coordinator = Coordinator.start(config)) {
+            assertThat(listZnodes(new CoordinatorClients(coordinator.getConnectString(), null)))
+                    .contains("committed");
+        }
+        assertThatThrownBy(() -> Coordinator.bootstrap(directory)).hasMessageContaining("already holds");
+    }
+
+    @Test
+    void bootstrapOptionPreparesDirectoryAndExits() {
+        int exitCode =
+                new CommandLine(new CoordinatorCommand()).execute("--data-dir", directory.toString(), "--bootstrap");
+
+        assertThat(exitCode).isZero();
+        assertThat(directory.resolve("initialize")).exists();
+    }
+
+    @Test
+    void requiresCertificatesBeyondLoopback() {
+        assertThatThrownBy(() -> ClusterCertificates.requireBeyondLoopback("0.0.0.0", null))
+                .hasMessageContaining("mutual TLS is required");
+    }
+
+    @Test
+    void parsesAddresses() {
+        assertThat(CoordinatorAddress.parse(" [::1]:2181")).hasToString("[::1]:2181");
+        for (String invalid : List.of("host", "http://host:1", "host:x", "")) {
+            assertThatThrownBy(() -> CoordinatorAddress.parse(invalid)).hasMessageContaining("HOST:PORT");
+        }
+    }
+
+    @Test
+    void protectsAndNeverOverwritesTheKey() throws Exception {
+        Path keyFile = ClusterCertificates.generate(directory).getKeyFile();
+        String key = Files.readString(keyFile);
+
+        assertThatThrownBy(() -> ClusterCertificates.generate(directory))
+                .isInstanceOf(FileAlreadyExistsException.class);
+        assertThat(keyFile).hasContent(key);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    @Tag("slow")
+    void tlsEnsembleServesMembersAndRefusesOtherClientsOnEveryPort() throws Exception {
+        ClusterCertificates certificates = ClusterCertificates.generate(directory.resolve("certificates"));
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, certificates)) {
+            createZnode(ensemble.createClients(), "/committed");
+
+            for (CoordinatorAddress address : ensemble.createClients().getAddresses()) {
+                for (int offset = 0; offset < CoordinatorAddress.PORT_COUNT; offset++) {
+                    TlsAssertions.assertRefusesClientWithoutCertificate(certificates, address.clientPort() + offset);
+                }
+            }
+            assertNoService(new CoordinatorClients(ensemble.createClients().getAddresses(), null));
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void memberWithOldDataDoesNotVoteAwayCommittedWrite() throws Exception {
+        checkRestartAfterDataLoss(true);
+    }
+
+    @Test
+    @Tag("slow")
+    void memberWithEmptyDirectoryDoesNotVoteAwayCommittedWrite() throws Exception {
+        checkRestartAfterDataLoss(false);
+    }
+
+    /** Only members 1 and 2 acknowledge a write; member 1 then loses it while member 2 is down. */
+    private void checkRestartAfterDataLoss(boolean restoreOldCopy) throws Exception {
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, null)) {
+            CoordinatorClients clients = ensemble.createClients();
+            createZnode(new CoordinatorClients(clients.getAddresses().subList(1, 2), null), "/earlier");
+            ensemble.stopMember(0);
+            Path oldCopy = directory.resolve("old-copy");
+            FileUtils.copyDirectory(ensemble.getDataDirectory(1).toFile(), oldCopy.toFile());
+            createZnode(clients, "/committed");
+            ensemble.stopMember(1);
+            ensemble.stopMember(2);
+            FileUtils.deleteDirectory(ensemble.getDataDirectory(1).toFile());
+            if (restoreOldCopy) {
+                Files.move(oldCopy, ensemble.getDataDirectory(1));
+            }
+
+            ensemble.startMember(0);
+            ensemble.startMember(1);
+            assertNoService(clients);
+            ensemble.startMember(2);
+
+            for (CoordinatorAddress address : clients.getAddresses()) {
+                assertThat(listZnodes(new CoordinatorClients(List.of(address), null)))
+                        .contains("committed");
+            }
+        }
+    }
+
+    private static void assertNoService(CoordinatorClients clients) throws InterruptedException {
+        try (CuratorFramework client = clients.createCurator()) {
+            assertThat(client.blockUntilConnected(3, TimeUnit.SECONDS)).isFalse();
+        }
+    }
+
+    private static void createZnode(CoordinatorClients clients, String path) {
+        try (CuratorFramework client = clients.createCurator()) {
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> client.create().orSetData().forPath(path), path::equals);
+        }
+    }
+
+    private static List<String> listZnodes(CoordinatorClients clients) {
+        try (CuratorFramework client = clients.createCurator()) {
+            return await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> client.getChildren().forPath("/"), names -> true);
+        }
+    }
+}
