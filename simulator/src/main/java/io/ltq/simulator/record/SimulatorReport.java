@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param responsesByStatus keyed by status code; 0 stands for the requests that a failing pod did not answer
  * @param maxWindowCount the most requests that one pod received within 1,000 ms
  * @param violationCount the number of requests that were at least the eleventh to their pod within 1,000 ms
- * @param violations the first violations of each process
+ * @param violations the first violations of each event loop
  * @param watchedPods the figures of the watched pods that received a request, keyed by pod
  */
 public record SimulatorReport(
@@ -29,7 +29,7 @@ public record SimulatorReport(
     /**
      * More than ten arrivals at one pod within 1,000 ms.
      *
-     * @param recentStallMillis the longest stall of the simulator's event loops that ended within the two preceding
+     * @param recentStallMillis the longest stall of the pod's event loop that ended within the two preceding
      *     seconds; an arrival can have been recorded that much too late
      */
     public record Violation(int pod, List<Long> arrivalEpochMicros, long recentStallMillis) {}
@@ -53,17 +53,23 @@ public record SimulatorReport(
     public record ProcessLoad(
             long elapsedMillis,
             long cpuMillis,
+            long busiestLoopCpuMillis,
             int eventLoopCount,
             long stallCount,
             long maxStallMillis,
             long gcMillis) {
-        /** Returns the CPU time per event loop and elapsed time; near 1, the simulator is saturated. */
+        /** Returns the share of time that the busiest event loop used a CPU; near 1, the simulator is saturated. */
         public double getUtilization() {
-            return (double) cpuMillis / (double) Math.max(1, elapsedMillis * eventLoopCount);
+            return (double) busiestLoopCpuMillis / (double) Math.max(1, elapsedMillis);
         }
     }
 
-    /** Combines the reports of two processes that serve different origins of one world. */
+    /** Returns a report without requests, into which those of the process's event loops are merged. */
+    public static SimulatorReport ofProcess(ProcessLoad load) {
+        return new SimulatorReport(0, Map.of(), Map.of(), 0, 0, List.of(), Map.of(), List.of(load));
+    }
+
+    /** Combines the reports of two processes or event loops that serve different origins of one world. */
     public SimulatorReport mergeWith(SimulatorReport other) {
         return new SimulatorReport(
                 requestCount + other.requestCount,

@@ -1,0 +1,108 @@
+package io.ltq.simulator.record;
+
+import io.ltq.simulator.content.PodContent;
+import io.ltq.simulator.record.SimulatorReport.Violation;
+import io.ltq.simulator.record.SimulatorReport.WatchedPod;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts the requests of one event loop and checks each against the pod limit. Confined to that event loop. */
+public final class RequestRecorder {
+    /** The status of a request that was not answered. */
+    public static final int NO_STATUS = 0;
+
+    private static final int POD_REQUEST_LIMIT = 10;
+    private static final int MAX_STORED_VIOLATION_COUNT = 10;
+
+    private final ArrivalWindow window = new ArrivalWindow();
+    private final StallDetector stalls;
+    private final IntSet watchedPods;
+    private final Map<Integer, PodCounters> countersByPod = new HashMap<>();
+    private final List<Violation> violations = new ArrayList<>();
+    private final long[] countsByStatus = new long[600];
+    private long requestCount;
+    private long http2RequestCount;
+    private long violationCount;
+    private int maxWindowCount;
+
+    public RequestRecorder(Collection<Integer> watchedPods, StallDetector stalls) {
+        this.watchedPods = new IntOpenHashSet(watchedPods);
+        this.stalls = stalls;
+    }
+
+    public void recordArrival(long document, int user, boolean isHttp2, long arrivalMicros) {
+        requestCount++;
+        http2RequestCount += isHttp2 ? 1 : 0;
+        if (document == PodContent.NO_DOCUMENT) {
+            return;
+        }
+        int pod = PodContent.getPod(document);
+        int windowCount = window.addArrival(pod, arrivalMicros);
+        maxWindowCount = Math.max(maxWindowCount, windowCount);
+        if (windowCount > POD_REQUEST_LIMIT && ++violationCount <= MAX_STORED_VIOLATION_COUNT) {
+            violations.add(
+                    new Violation(pod, window.listArrivalMicros(pod), stalls.getRecentStallMillis(arrivalMicros)));
+        }
+        if (watchedPods.contains(pod)) {
+            countersByPod.computeIfAbsent(pod, key -> new PodCounters()).addRequest(user, windowCount);
+        }
+    }
+
+    public void recordStatus(int status) {
+        countsByStatus[status]++;
+    }
+
+    public SimulatorReport createReport() {
+        Map<String, Long> responsesByStatus = new TreeMap<>();
+        for (int status = 0; status < countsByStatus.length; status++) {
+            if (countsByStatus[status] > 0) {
+                responsesByStatus.put(Integer.toString(status), countsByStatus[status]);
+            }
+        }
+        Map<Integer, WatchedPod> figuresByPod = new TreeMap<>();
+        countersByPod.forEach((pod, counters) -> figuresByPod.put(pod, counters.toWatchedPod()));
+        return new SimulatorReport(
+                requestCount,
+                Map.of("http/1.1", requestCount - http2RequestCount, "h2", http2RequestCount),
+                responsesByStatus,
+                maxWindowCount,
+                violationCount,
+                List.copyOf(violations),
+                figuresByPod,
+                List.of());
+    }
+
+    /** Keeps the window, so that a violation that spans the reset is still detected. */
+    public void resetCounters() {
+        countersByPod.clear();
+        violations.clear();
+        Arrays.fill(countsByStatus, 0);
+        requestCount = 0;
+        http2RequestCount = 0;
+        violationCount = 0;
+        maxWindowCount = 0;
+    }
+
+    private static final class PodCounters {
+        private final Map<Integer, Long> requestsByUser = new HashMap<>();
+        private long requestCount;
+        private int maxWindowCount;
+
+        void addRequest(int user, int windowCount) {
+            requestsByUser.merge(user, 1L, Long::sum);
+            requestCount++;
+            maxWindowCount = Math.max(maxWindowCount, windowCount);
+        }
+
+        WatchedPod toWatchedPod() {
+            return new WatchedPod(requestCount, maxWindowCount, Map.copyOf(requestsByUser));
+        }
+    }
+}
