@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -52,7 +53,8 @@ public final class ReachabilityClosure {
         while (!closure.pendingPositions.isEmpty()) {
             closure.expandPosition(closure.pendingPositions.remove());
         }
-        LinkSelector selector = new LinkSelector(reachability.rule(), patterns, seedTerms);
+        LinkSelector selector = new LinkSelector(
+                Objects.requireNonNull(reachability.rule(), "a manifest must name its rule"), patterns, seedTerms);
         while (!closure.pendingUrls.isEmpty()) {
             selector.selectLinks(documents.getGraph(closure.pendingUrls.remove()))
                     .forEach(closure::addLink);

@@ -4,6 +4,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Manifest;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.simulator.world.QueryShape;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -28,8 +29,12 @@ public record QueryRecord(
         @Nullable Manifest manifest,
         @Nullable List<QueryEvent.Row> replayedRows) {
 
-    /** A request and the user who sent it. */
-    public record Submission(int viewer, long scheduledEpochMillis, QueryRequest request) {}
+    /** A request and the user who sent it; {@code shape} is null for a query outside the workload. */
+    public record Submission(int viewer, @Nullable QueryShape shape, long scheduledEpochMillis, QueryRequest request) {
+        Submission withoutCredential() {
+            return new Submission(viewer, shape, scheduledEpochMillis, request.withoutCredential());
+        }
+    }
 
     /** One HTTP request up to its response headers; {@code httpStatus} is 0 if none arrived. */
     public record Attempt(
@@ -56,6 +61,14 @@ public record QueryRecord(
                 .filter(timed -> condition.test(timed.event()))
                 .mapToInt(TimedEvent::millis)
                 .findFirst();
+    }
+
+    /** Returns the time from the scheduled arrival to the last event. */
+    public TimeRange toTimeRange() {
+        long start = submission.scheduledEpochMillis();
+        return new TimeRange(
+                start,
+                start + (events.isEmpty() ? 0 : events.get(events.size() - 1).millis()));
     }
 
     public boolean wasRefusedAsBusy() {

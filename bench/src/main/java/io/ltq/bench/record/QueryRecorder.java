@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 
 /** Runs one query on the calling thread and records what the client sees. */
 public final class QueryRecorder {
+    private final Submission submission;
     private final boolean isSampled;
     private final long scheduledNanos;
     private final List<Attempt> attempts = new ArrayList<>();
@@ -26,6 +27,7 @@ public final class QueryRecorder {
     private final IntStream.Builder rowMillis = IntStream.builder();
 
     private QueryRecorder(Submission submission, boolean isSampled) {
+        this.submission = submission;
         this.isSampled = isSampled;
         long lagMillis = System.currentTimeMillis() - submission.scheduledEpochMillis();
         this.scheduledNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(lagMillis);
@@ -39,10 +41,10 @@ public final class QueryRecorder {
      */
     public static QueryRecord recordQuery(
             LtqClient client, Submission submission, boolean isSampled, Consumer<QueryEvent> listener) {
-        return new QueryRecorder(submission, isSampled).runQuery(client, submission, listener);
+        return new QueryRecorder(submission, isSampled).runQuery(client, listener);
     }
 
-    private QueryRecord runQuery(LtqClient client, Submission submission, Consumer<QueryEvent> listener) {
+    private QueryRecord runQuery(LtqClient client, Consumer<QueryEvent> listener) {
         QueryEvent.Failure failure = null;
         Manifest manifest = null;
         List<QueryEvent.Row> replayedRows = null;
@@ -60,11 +62,14 @@ public final class QueryRecorder {
         } catch (LtqException exception) {
             failure = new QueryEvent.Failure(exception.getCode(), exception.getDetail());
         }
-        Submission stored = new Submission(
-                submission.viewer(),
-                submission.scheduledEpochMillis(),
-                submission.request().withoutCredential());
-        return new QueryRecord(stored, attempts, events, rowMillis.build().toArray(), failure, manifest, replayedRows);
+        return new QueryRecord(
+                submission.withoutCredential(),
+                attempts,
+                events,
+                rowMillis.build().toArray(),
+                failure,
+                manifest,
+                replayedRows);
     }
 
     private void recordEvent(QueryEvent event) {
@@ -72,11 +77,13 @@ public final class QueryRecorder {
         if (event instanceof QueryEvent.Row) {
             rowMillis.add(millis);
         }
-        if (!isSampled && event instanceof QueryEvent.Preview preview) {
+        if (isSampled || Canaries.findForeignViewer(event, submission.viewer()).isPresent()) {
+            events.add(new TimedEvent(millis, event));
+        } else if (event instanceof QueryEvent.Preview preview) {
             events.add(new TimedEvent(
                     millis,
                     new QueryEvent.Preview(Collections.nCopies(preview.rows().size(), Map.of()))));
-        } else if (isSampled || !(event instanceof QueryEvent.Row)) {
+        } else if (!(event instanceof QueryEvent.Row)) {
             events.add(new TimedEvent(millis, event));
         }
     }

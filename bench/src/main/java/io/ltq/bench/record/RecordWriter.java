@@ -16,16 +16,20 @@ import java.util.zip.GZIPOutputStream;
  * in parallel and the file is readable whenever the process ends. Thread-safe.
  */
 public final class RecordWriter implements Closeable {
-    static final String FILE_SUFFIX = ".queries.ndjson.gz";
+    static final String QUERIES_SUFFIX = ".queries.ndjson.gz";
+    static final String GENERATOR_SUFFIX = ".generator.json";
 
+    private final Path generatorFile;
     private final OutputStream file;
 
-    public RecordWriter(Path directory, String name) throws IOException {
+    public RecordWriter(Path directory, int generatorIndex) throws IOException {
         Files.createDirectories(directory);
-        this.file = Files.newOutputStream(directory.resolve(name + FILE_SUFFIX), StandardOpenOption.CREATE_NEW);
+        this.generatorFile = directory.resolve(generatorIndex + GENERATOR_SUFFIX);
+        this.file = Files.newOutputStream(
+                directory.resolve(generatorIndex + QUERIES_SUFFIX), StandardOpenOption.CREATE_NEW);
     }
 
-    public void writeRecord(QueryRecord record) {
+    public void writeQueryRecord(QueryRecord record) {
         try {
             ByteArrayOutputStream member = new ByteArrayOutputStream();
             try (OutputStream gzip = new GZIPOutputStream(member)) {
@@ -38,6 +42,11 @@ public final class RecordWriter implements Closeable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Marks this generator's part of the run as finished. */
+    public void writeGeneratorRecord(GeneratorRecord record) throws IOException {
+        Json.MAPPER.writeValue(generatorFile.toFile(), record);
     }
 
     @Override

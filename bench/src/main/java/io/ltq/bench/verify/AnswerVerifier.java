@@ -11,9 +11,11 @@ import io.ltq.bench.oracle.QueryPatterns;
 import io.ltq.bench.oracle.ReachabilityClosure;
 import io.ltq.bench.oracle.ReferenceAnswer;
 import io.ltq.bench.oracle.RowComparison;
+import io.ltq.simulator.content.Digests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphUtil;
 import org.apache.jena.query.Query;
@@ -137,7 +138,9 @@ public final class AnswerVerifier {
             return true;
         }
         Optional<DocumentSource.Body> body = source.findBodies(entry)
-                .filter(candidate -> DigestUtils.sha256Hex(candidate.bytes()).equals(entry.sha256()))
+                .filter(candidate -> HexFormat.of()
+                        .formatHex(Digests.computeSha256(candidate.bytes()))
+                        .equals(entry.sha256()))
                 .findFirst();
         if (body.isEmpty()) {
             collector.addViolation(Check.ISOLATION, "the user could not have obtained the body of " + entry);

@@ -1,0 +1,58 @@
+package io.ltq.bench;
+
+import io.ltq.api.Json;
+import io.ltq.bench.record.RunRecord;
+import io.ltq.bench.score.RunScore;
+import io.ltq.bench.score.RunScorer;
+import io.ltq.bench.score.ScoreReport;
+import io.ltq.bench.verify.RunVerifier;
+import io.ltq.bench.verify.VerificationReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The scoring step that {@code bench} and {@code bench score} share, with its options. */
+final class ScoreOptions {
+    @Option(
+            names = "--fault-at",
+            paramLabel = "UNIX_TIME",
+            converter = UnixTimeConverter.class,
+            description = "Scores the queries that were running at this time separately.")
+    private @Nullable Long faultEpochMillis;
+
+    @Option(
+            names = "--floors",
+            paramLabel = "N",
+            defaultValue = "1000000",
+            description = "Computes floors for a random sample of about N queries (default: ${DEFAULT-VALUE}).")
+    private int floorSampleSize;
+
+    @Option(names = "--verify", description = "Also checks the promises, as ltq verify does.")
+    private boolean verifiesPromises;
+
+    /** Prints the report, writes it to {@code directory} with the summary and the timeline, and returns the exit code. */
+    int scoreRun(Path directory, PrintWriter output) throws IOException, InterruptedException {
+        RunRecord run = RunRecord.openDirectory(directory);
+        RunScorer scorer = RunScorer.readRun(run, floorSampleSize);
+        RunScore score = scorer.computeScore(faultEpochMillis);
+        String report = ScoreReport.formatReport(score);
+        Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());
+        Files.writeString(directory.resolve("timeline.csv"), scorer.formatTimeline());
+        Json.MAPPER
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(directory.resolve("summary.json").toFile(), score);
+        output.println(report);
+        boolean hasPassed = score.isWithinBounds();
+        if (verifiesPromises) {
+            VerificationReport verification = RunVerifier.verifyRun(run);
+            output.printf("%n%s%n", verification.formatReport());
+            hasPassed &= verification.hasPassed();
+        } else {
+            output.println("The score holds only if the answers are right: ltq verify " + directory);
+        }
+        return hasPassed ? 0 : VerifyCommand.EXIT_CHECK_FAILED;
+    }
+}

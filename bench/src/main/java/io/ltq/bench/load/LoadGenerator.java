@@ -1,0 +1,141 @@
+package io.ltq.bench.load;
+
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.client.LtqClient;
+import io.ltq.bench.record.Counter;
+import io.ltq.bench.record.GeneratorRecord;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.QueryRecorder;
+import io.ltq.bench.record.RecordWriter;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.simulator.auth.TokenIssuer;
+import io.ltq.simulator.record.ControlClient;
+import io.ltq.simulator.world.Workload;
+import io.ltq.simulator.world.WorkloadQuery;
+import io.ltq.simulator.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers Poisson arrivals in an open loop and writes the record of the run.
+ *
+ * <p>Invariant: no arrival waits for an earlier query. The calling thread keeps the schedule, and each query runs on a
+ * pooled thread of its own. Times count from the schedule, so a lagging generator worsens the score.
+ */
+public final class LoadGenerator {
+    private record Session(String token, @Nullable PodCredential podCredential) {}
+
+    /** A query still open this long after the last arrival is interrupted, and so recorded without an end. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
+    private final World world;
+    private final LtqClient client;
+    private final LoadPlan plan;
+    private final GeneratorAssignment assignment;
+    private final TimeRange measuredRange;
+    private final TokenIssuer issuer;
+    private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+
+    public LoadGenerator(World world, LtqClient client, LoadPlan plan, GeneratorAssignment assignment) {
+        this.world = world;
+        this.client = client;
+        this.plan = plan;
+        this.assignment = assignment;
+        this.measuredRange = plan.getMeasuredRange(assignment.startEpochMillis());
+        this.issuer = new TokenIssuer(world);
+    }
+
+    /**
+     * Returns once every query has ended and the record is in {@code outputDirectory}. The first generator also resets
+     * and fetches the simulator's report, and samples the simulator and {@code engineProbes}.
+     */
+    public void runLoad(Path outputDirectory, List<CounterProbe> engineProbes)
+            throws IOException, InterruptedException {
+        boolean isFirst = assignment.index() == 0;
+        ControlClient simulator = new ControlClient(world.getLayout().controlUrls());
+        List<CounterProbe> probes = new ArrayList<>(List.of(CounterProbe.ofProcess(
+                Counter.GENERATOR_CPU_MICROS, ProcessHandle.current().pid())));
+        if (isFirst) {
+            simulator.resetRecords();
+            probes.addAll(engineProbes);
+            world.getLayout().controlUrls().forEach(url -> probes.add(CounterProbe.ofSimulator(url)));
+        }
+        try (RecordWriter writer = new RecordWriter(outputDirectory, assignment.index());
+                CounterMonitor monitor = new CounterMonitor(probes)) {
+            runQueries(writer);
+            writer.writeGeneratorRecord(new GeneratorRecord(
+                    world.getDescriptor(),
+                    measuredRange,
+                    plan.rate(),
+                    plan.seed(),
+                    assignment.index(),
+                    assignment.count(),
+                    monitor.finishSampling(),
+                    isFirst ? simulator.fetchReport() : null));
+        }
+    }
+
+    private void runQueries(RecordWriter writer) throws InterruptedException {
+        Workload workload = new Workload(world);
+        SplittableRandom random = new SplittableRandom(plan.seed() * assignment.count() + assignment.index());
+        double meanGapMillis = 1_000.0 * assignment.count() / plan.rate();
+        List<CompletableFuture<Void>> queries = new ArrayList<>();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            double arrival = (double) assignment.startEpochMillis() + random.nextExponential() * meanGapMillis;
+            for (;
+                    (long) arrival < measuredRange.endEpochMillis();
+                    arrival += random.nextExponential() * meanGapMillis) {
+                long epochMillis = (long) arrival;
+                WorkloadQuery query = plan.shape() == null
+                        ? workload.sampleQuery(random.split(), epochMillis)
+                        : workload.sampleQuery(plan.shape(), random.split(), epochMillis);
+                boolean isSampled =
+                        random.nextDouble() < plan.getSampleProbability() && measuredRange.contains(epochMillis);
+                TimeUnit.MILLISECONDS.sleep(epochMillis - System.currentTimeMillis());
+                queries.add(CompletableFuture.runAsync(
+                        () -> writer.writeQueryRecord(runQuery(query, epochMillis, isSampled)), threads));
+            }
+            threads.shutdown();
+            threads.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } finally {
+            threads.shutdownNow();
+        }
+        queries.forEach(CompletableFuture::join);
+    }
+
+    private QueryRecord runQuery(WorkloadQuery query, long epochMillis, boolean isSampled) {
+        Session session = sessions.computeIfAbsent(query.viewer(), this::createSession);
+        QueryRequest request = QueryRequest.newBuilder(query.sparql())
+                .setPodCredential(session.podCredential())
+                .build();
+        return QueryRecorder.recordQuery(
+                client.withTokenSupplier(session::token),
+                new QueryRecord.Submission(query.viewer(), query.shape(), epochMillis, request),
+                isSampled,
+                event -> {});
+    }
+
+    private Session createSession(int viewer) {
+        Instant expiresAt = Instant.ofEpochMilli(measuredRange.endEpochMillis()).plus(Duration.ofHours(1));
+        PodCredential podCredential = switch (plan.credentialType()) {
+            case BEARER -> null;
+            case DPOP -> issuer.createDpopCredential(viewer, expiresAt);
+            case CLIENT_CREDENTIALS -> issuer.getClientCredentials(viewer);
+        };
+        return new Session(issuer.mintToken(viewer, expiresAt), podCredential);
+    }
+}

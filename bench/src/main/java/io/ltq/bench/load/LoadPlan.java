@@ -1,0 +1,58 @@
+package io.ltq.bench.load;
+
+import io.ltq.api.WireNamed;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.simulator.world.QueryShape;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load that all generators of a run offer together.
+ *
+ * @param rate the mean number of arrivals per second
+ * @param sampleSize the expected number of measured queries whose rows and manifest are recorded
+ * @param shape the only query to send; null for the reference mix
+ */
+public record LoadPlan(
+        double rate,
+        Duration warmup,
+        Duration duration,
+        int sampleSize,
+        long seed,
+        @Nullable QueryShape shape,
+        CredentialType credentialType) {
+
+    /** The credential that the engine presents to pods. */
+    public enum CredentialType implements WireNamed {
+        BEARER,
+        DPOP,
+        CLIENT_CREDENTIALS
+    }
+
+    public LoadPlan {
+        if (!(rate > 0 && rate <= 100_000)) {
+            throw new IllegalArgumentException("rate must be in (0, 100000], got " + rate);
+        }
+        if (warmup.isNegative() || duration.toSeconds() < 1) {
+            throw new IllegalArgumentException("warmup must be at least 0 s and duration at least 1 s, got "
+                    + warmup.toSeconds() + " s and " + duration.toSeconds() + " s");
+        }
+        if (sampleSize < 0) {
+            throw new IllegalArgumentException("sampleSize must not be negative, got " + sampleSize);
+        }
+    }
+
+    /** Returns the reference mix without a warm-up and with every answer recorded, as a correctness test needs it. */
+    public static LoadPlan ofFullSample(double rate, Duration duration, long seed) {
+        return new LoadPlan(rate, Duration.ZERO, duration, Integer.MAX_VALUE, seed, null, CredentialType.BEARER);
+    }
+
+    TimeRange getMeasuredRange(long startEpochMillis) {
+        long measuredStart = startEpochMillis + warmup.toMillis();
+        return new TimeRange(measuredStart, measuredStart + duration.toMillis());
+    }
+
+    double getSampleProbability() {
+        return sampleSize / (rate * (double) duration.toSeconds());
+    }
+}

@@ -1,0 +1,25 @@
+package io.ltq.bench.record;
+
+import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.world.WorldDescriptor;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one generator process offered and measured, besides its queries.
+ *
+ * @param measuredRange the arrivals that are scored; the warm-up precedes it
+ * @param offeredRate the queries per second of all generators together
+ * @param counters one series per process
+ * @param podReport what the pods received during the whole run; only the first generator fetches it
+ */
+public record GeneratorRecord(
+        WorldDescriptor world,
+        TimeRange measuredRange,
+        double offeredRate,
+        long loadSeed,
+        int generatorIndex,
+        int generatorCount,
+        Map<Counter, List<CounterSeries>> counters,
+        @Nullable SimulatorReport podReport) {}

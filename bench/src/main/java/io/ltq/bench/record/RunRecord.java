@@ -1,0 +1,159 @@
+package io.ltq.bench.record;
+
+import io.ltq.api.Json;
+import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.world.World;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+
+/** The merged records of all generators of one run. Query records are streamed from their files on each pass. */
+public final class RunRecord {
+    /** Parsing a manifest and verifying a homepage that includes the hub takes about this much heap. */
+    private static final long HEAP_BYTES_PER_THREAD = 400L << 20;
+
+    private final List<GeneratorRecord> generators;
+    private final List<Path> queryFiles;
+
+    private RunRecord(List<GeneratorRecord> generators, List<Path> queryFiles) {
+        this.generators = generators;
+        this.queryFiles = queryFiles;
+    }
+
+    /**
+     * Opens the records at any depth under {@code directory}.
+     *
+     * @throws IllegalArgumentException unless they come from exactly the generators of one run
+     */
+    public static RunRecord openDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            throw new IllegalArgumentException(directory + " is not a directory");
+        }
+        List<GeneratorRecord> generators = new ArrayList<>();
+        for (Path file : findFiles(directory, RecordWriter.GENERATOR_SUFFIX)) {
+            generators.add(Json.MAPPER.readValue(file.toFile(), GeneratorRecord.class));
+        }
+        if (generators.isEmpty()) {
+            throw new IllegalArgumentException(directory + " holds no record of a finished ltq bench run");
+        }
+        generators.sort(Comparator.comparingInt(GeneratorRecord::generatorIndex));
+        List<Path> queryFiles = findFiles(directory, RecordWriter.QUERIES_SUFFIX);
+        requireOneRun(generators, queryFiles.size());
+        return new RunRecord(generators, queryFiles);
+    }
+
+    private static void requireOneRun(List<GeneratorRecord> generators, int queryFileCount) {
+        int expectedCount = generators.get(0).generatorCount();
+        List<Integer> indexes =
+                generators.stream().map(GeneratorRecord::generatorIndex).toList();
+        if (!indexes.equals(IntStream.range(0, expectedCount).boxed().toList()) || queryFileCount != expectedCount) {
+            throw new IllegalArgumentException("expected the records of " + expectedCount
+                    + " generators, found the indexes " + indexes + " and " + queryFileCount + " query files");
+        }
+        if (generators.stream()
+                        .map(record -> List.of(record.world(), record.measuredRange(), record.offeredRate()))
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new IllegalArgumentException("the generators differ in their world, start time, duration or rate");
+        }
+    }
+
+    public GeneratorRecord getFirstGenerator() {
+        return generators.get(0);
+    }
+
+    public World createWorld() {
+        return new World(
+                getFirstGenerator().world().settings(),
+                getFirstGenerator().world().layout());
+    }
+
+    public TimeRange getMeasuredRange() {
+        return getFirstGenerator().measuredRange();
+    }
+
+    public SimulatorReport getPodReport() {
+        return Objects.requireNonNull(getFirstGenerator().podReport(), "generator 0 has no podReport");
+    }
+
+    /** Returns the increase of {@code counter} within {@code range}, for each process that has it. */
+    public double[] computeIncreases(Counter counter, TimeRange range) {
+        return generators.stream()
+                .flatMap(generator -> generator.counters().getOrDefault(counter, List.of()).stream())
+                .mapToDouble(series -> series.computeIncrease(range))
+                .toArray();
+    }
+
+    /** Returns the increase of {@code counter} within {@code range}, summed over all processes. */
+    public double computeTotal(Counter counter, TimeRange range) {
+        return Arrays.stream(computeIncreases(counter, range)).sum();
+    }
+
+    /** Applies {@code mapper} to every query record in parallel, holding only a few records in memory at a time. */
+    public <T> List<T> mapQueries(Function<QueryRecord, T> mapper) throws IOException, InterruptedException {
+        Runtime runtime = Runtime.getRuntime();
+        int threadCount =
+                (int) Math.max(1, Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_BYTES_PER_THREAD));
+        ExecutorService pool = Executors.newFixedThreadPool(threadCount);
+        Semaphore permits = new Semaphore(2 * threadCount);
+        List<CompletableFuture<T>> results = new ArrayList<>();
+        try {
+            for (Path file : queryFiles) {
+                try (BufferedReader reader = openLines(file)) {
+                    for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                        permits.acquire();
+                        results.add(CompletableFuture.completedFuture(line)
+                                .thenApplyAsync(mapper.compose(RunRecord::parseQuery), pool)
+                                .whenComplete((result, failure) -> permits.release()));
+                    }
+                }
+            }
+            return results.stream().map(CompletableFuture::join).toList();
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    private static BufferedReader openLines(Path file) throws IOException {
+        return new BufferedReader(
+                Files.size(file) == 0
+                        ? Reader.nullReader()
+                        : new InputStreamReader(
+                                new GZIPInputStream(Files.newInputStream(file), 65_536), StandardCharsets.UTF_8));
+    }
+
+    private static QueryRecord parseQuery(String line) {
+        try {
+            return Json.MAPPER.readValue(line, QueryRecord.class);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static List<Path> findFiles(Path directory, String suffix) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(path -> path.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.ltq.bench.score;
+
+import io.ltq.api.Manifest;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.simulator.content.PodContent;
+import io.ltq.simulator.content.PodHealth;
+import io.ltq.simulator.world.World;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Instant;
+
+/**
+ * How many of the documents that viewers could have read were read, in {@code queryCount} manifests. A document is
+ * readable if it and a chain of links to it were available to the viewer throughout the query. Nothing else counts as
+ * read, so that a cached document of a failing pod cannot make up for a lost one.
+ */
+public record Coverage(int queryCount, long readCount, long readableCount) {
+    static final Coverage EMPTY = new Coverage(0, 0, 0);
+
+    static Coverage computeCoverage(World world, QueryRecord record) {
+        Manifest manifest = record.manifest();
+        if (manifest == null) {
+            return EMPTY;
+        }
+        Long2LongMap fetchedAtByDocument = new Long2LongOpenHashMap();
+        for (ManifestEntry entry : manifest.documents()) {
+            if (entry.outcome() == Outcome.READ) {
+                fetchedAtByDocument.put(
+                        world.resolveUrl(entry.url()),
+                        Instant.parse(entry.fetchedAt()).toEpochMilli());
+            }
+        }
+        LongList readable = listReadableDocuments(world, record, fetchedAtByDocument);
+        return new Coverage(
+                1,
+                readable.longStream().filter(fetchedAtByDocument::containsKey).count(),
+                readable.size());
+    }
+
+    private static LongList listReadableDocuments(World world, QueryRecord record, Long2LongMap fetchedAtByDocument) {
+        QueryLinks links = new QueryLinks(world, record.submission());
+        TimeRange range = record.toTimeRange();
+        int viewer = record.submission().viewer();
+        LongList readable = new LongArrayList();
+        LongSet visited = new LongOpenHashSet();
+        LongArrayList pending = LongArrayList.of(links.getSeed());
+        while (!pending.isEmpty()) {
+            long document = pending.popLong();
+            if (visited.add(document)
+                    && range.sampleInstants().allMatch(instant -> isAvailable(world, document, viewer, instant))) {
+                long sentAt = fetchedAtByDocument.getOrDefault(document, range.startEpochMillis());
+                if (world.getStatus(document, viewer, range.startEpochMillis()) == 200) {
+                    readable.add(document);
+                }
+                // Under live edits, the request can have met the next revision.
+                LongList targets = links.listLinks(document, sentAt);
+                targets.retainAll(links.listLinks(document, sentAt + 1_000));
+                pending.addAll(targets);
+            }
+        }
+        return readable;
+    }
+
+    private static boolean isAvailable(World world, long document, int viewer, long epochMillis) {
+        return world.getHealth(PodContent.getPod(document), epochMillis) == PodHealth.WORKING
+                && world.getStatus(document, viewer, epochMillis) < 400;
+    }
+
+    /** Returns NaN if no manifest was recorded. */
+    public double getShare() {
+        return (double) readCount / (double) readableCount;
+    }
+
+    Coverage mergeWith(Coverage other) {
+        return new Coverage(
+                queryCount + other.queryCount, readCount + other.readCount, readableCount + other.readableCount);
+    }
+}

@@ -1,0 +1,125 @@
+package io.ltq.bench.score;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.Reason;
+import io.ltq.bench.record.CounterSeries;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.score.RunScore.Disposition;
+import io.ltq.simulator.world.QueryShape;
+import io.ltq.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * The part of a query's record that the score needs, small enough to keep for every query of a run.
+ *
+ * @param lagMillis how long after its scheduled arrival the generator sent the query
+ * @param timings empty unless the query ended and its floor was computed
+ */
+record QueryScore(
+        TimeRange range,
+        Disposition disposition,
+        boolean isResumed,
+        int lagMillis,
+        CounterSeries documentsRead,
+        Map<Reason, Integer> reasons,
+        Coverage coverage,
+        Map<Milestone, Timing> timings) {
+
+    record Timing(int observedMillis, int floorMillis) {
+        double getRatio() {
+            return (double) observedMillis / Math.max(1, floorMillis);
+        }
+    }
+
+    static QueryScore scoreQuery(World world, QueryRecord record, boolean computesFloor) {
+        Optional<QueryEvent.End> end = record.findEvent(QueryEvent.End.class);
+        // A query through the hub ends at its budget, so it has no critical path.
+        boolean hasFloor =
+                computesFloor && end.isPresent() && record.submission().shape() != QueryShape.HUB;
+        int refusalMillis = record.attempts().stream()
+                .mapToInt(QueryRecord.Attempt::endMillis)
+                .max()
+                .orElse(0);
+        return new QueryScore(
+                record.toTimeRange().extendBy(0, record.events().isEmpty() ? refusalMillis : 0),
+                classifyQuery(record),
+                record.wasResumed(),
+                record.attempts().stream()
+                        .mapToInt(QueryRecord.Attempt::startMillis)
+                        .findFirst()
+                        .orElse(0),
+                buildDocumentSeries(record),
+                end.map(QueryEvent.End::reasons).orElse(Map.of()),
+                Coverage.computeCoverage(world, record),
+                hasFloor ? compareWithFloor(record, FloorModel.computeFloor(world, record.submission())) : Map.of());
+    }
+
+    boolean hasEnded() {
+        return disposition == Disposition.COMPLETE || disposition == Disposition.PARTIAL;
+    }
+
+    private static Disposition classifyQuery(QueryRecord record) {
+        if (record.events().isEmpty()) {
+            return record.wasRefusedAsBusy() ? Disposition.BUSY : Disposition.REJECTED;
+        }
+        return record.findEvent(QueryEvent.End.class)
+                .map(end -> end.status() == Completeness.COMPLETE ? Disposition.COMPLETE : Disposition.PARTIAL)
+                .orElse(Disposition.UNFINISHED);
+    }
+
+    private static CounterSeries buildDocumentSeries(QueryRecord record) {
+        long startEpochMillis = record.submission().scheduledEpochMillis();
+        List<CounterSeries.Sample> samples = new ArrayList<>();
+        int readCount = 0;
+        samples.add(new CounterSeries.Sample(startEpochMillis, readCount));
+        for (QueryRecord.TimedEvent timed : record.events()) {
+            OptionalInt reportedCount = findReadCount(timed.event());
+            if (reportedCount.isPresent()) {
+                // After a takeover the count starts again; a document read twice counts once.
+                readCount = Math.max(readCount, reportedCount.getAsInt());
+                samples.add(new CounterSeries.Sample(startEpochMillis + timed.millis(), readCount));
+            }
+        }
+        return new CounterSeries(samples);
+    }
+
+    private static OptionalInt findReadCount(QueryEvent event) {
+        if (event instanceof QueryEvent.End end) {
+            return OptionalInt.of(end.counts().getOrDefault(Outcome.READ, 0));
+        }
+        return event instanceof QueryEvent.Progress progress
+                ? OptionalInt.of(progress.documentsRead())
+                : OptionalInt.empty();
+    }
+
+    /** A milestone that the floor has and the stream lacks counts as reached at the end. */
+    private static Map<Milestone, Timing> compareWithFloor(QueryRecord record, FloorModel.Floor floor) {
+        int[] rowMillis = record.rowMillis();
+        int endMillis = (int) record.toTimeRange().toMillis();
+        OptionalInt previewMillis = record.findMillis(event ->
+                event instanceof QueryEvent.Preview preview && !preview.rows().isEmpty());
+        boolean streamsRows = record.submission().shape() != QueryShape.TOP_20;
+        Map<Milestone, Integer> observedMillis = Milestone.computeMillis(
+                IntStream.concat(previewMillis.stream(), Arrays.stream(rowMillis))
+                        .min(),
+                Arrays.copyOf(rowMillis, Math.max(0, rowMillis.length - floor.finalRowCount())),
+                endMillis);
+        Map<Milestone, Timing> timings = new EnumMap<>(Milestone.class);
+        floor.millis().forEach((milestone, floorMillis) -> {
+            if (streamsRows || milestone == Milestone.FIRST_RESULT || milestone == Milestone.END) {
+                timings.put(milestone, new Timing(observedMillis.getOrDefault(milestone, endMillis), floorMillis));
+            }
+        });
+        return timings;
+    }
+}

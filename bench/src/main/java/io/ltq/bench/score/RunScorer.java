@@ -1,0 +1,174 @@
+package io.ltq.bench.score;
+
+import io.ltq.api.Reason;
+import io.ltq.bench.record.Counter;
+import io.ltq.bench.record.RunRecord;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.score.QueryScore.Timing;
+import io.ltq.bench.score.RunScore.Disposition;
+import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.world.World;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates the queries and counters of a run. */
+public final class RunScorer {
+    private final RunRecord run;
+    private final TimeRange range;
+    private final double seconds;
+    private final List<QueryScore> allQueries;
+    private final List<QueryScore> measuredQueries;
+
+    private RunScorer(RunRecord run, List<QueryScore> allQueries) {
+        this.run = run;
+        this.range = run.getMeasuredRange();
+        this.seconds = (double) range.toMillis() / 1_000;
+        this.allQueries = allQueries;
+        this.measuredQueries = allQueries.stream()
+                .filter(query -> range.contains(query.range().startEpochMillis()))
+                .toList();
+    }
+
+    /** Reads every query, and computes floors for a random sample of about {@code floorSampleSize} measured ones. */
+    public static RunScorer readRun(RunRecord run, int floorSampleSize) throws IOException, InterruptedException {
+        World world = run.createWorld();
+        double expectedCount = run.getFirstGenerator().offeredRate()
+                * (double) run.getMeasuredRange().toMillis()
+                / 1_000;
+        return new RunScorer(run, run.mapQueries(record -> {
+            double draw = new SplittableRandom(record.submission().scheduledEpochMillis()).nextDouble(expectedCount);
+            return QueryScore.scoreQuery(world, record, draw < floorSampleSize);
+        }));
+    }
+
+    /** With a {@code faultEpochMillis}, the queries that were running at that time are scored separately. */
+    public RunScore computeScore(@Nullable Long faultEpochMillis) {
+        RunScore.Load load = summarizeLoad();
+        // Counters cover a time range, so they are divided by the reads in that range, whenever their query arrived.
+        double documentCount = allQueries.stream()
+                .mapToDouble(query -> query.documentsRead().computeIncrease(range))
+                .sum();
+        List<QueryScore> undisturbed = measuredQueries.stream()
+                .filter(query -> faultEpochMillis == null || !query.range().contains(faultEpochMillis))
+                .toList();
+        return new RunScore(
+                run.getFirstGenerator().world().settings(),
+                load,
+                measuredQueries.stream().map(QueryScore::coverage).reduce(Coverage.EMPTY, Coverage::mergeWith),
+                summarizeLatencies(undisturbed),
+                summarizeCpu(documentCount),
+                summarizePods(documentCount, load.documentsPerQuery()),
+                faultEpochMillis == null ? null : summarizeFault(faultEpochMillis));
+    }
+
+    /** Returns one CSV line per second of the run. */
+    public String formatTimeline() {
+        return Timeline.formatCsv(run, allQueries);
+    }
+
+    private RunScore.Load summarizeLoad() {
+        List<QueryScore> ended =
+                measuredQueries.stream().filter(QueryScore::hasEnded).toList();
+        Map<Reason, Double> reasons = new EnumMap<>(Reason.class);
+        ended.forEach(query -> query.reasons()
+                .forEach((reason, count) -> reasons.merge(reason, (double) count / ended.size(), Double::sum)));
+        return new RunScore.Load(
+                run.getFirstGenerator().loadSeed(),
+                seconds,
+                run.getFirstGenerator().offeredRate(),
+                ended.size() / seconds,
+                measuredQueries.stream()
+                        .collect(Collectors.groupingBy(
+                                QueryScore::disposition,
+                                () -> new EnumMap<>(Disposition.class),
+                                Collectors.counting())),
+                ended.stream()
+                        .mapToDouble(query -> query.documentsRead()
+                                .computeIncrease(query.range().extendBy(0, 1)))
+                        .average()
+                        .orElse(Double.NaN),
+                reasons,
+                Distribution.of(measuredQueries.stream()
+                        .filter(query -> query.disposition() == Disposition.BUSY)
+                        .mapToDouble(query -> (double) query.range().toMillis())),
+                Distribution.of(measuredQueries.stream().mapToDouble(QueryScore::lagMillis)));
+    }
+
+    private static Map<Milestone, RunScore.Latency> summarizeLatencies(List<QueryScore> queries) {
+        Map<Milestone, RunScore.Latency> latencies = new EnumMap<>(Milestone.class);
+        for (Milestone milestone : Milestone.values()) {
+            latencies.put(milestone, summarizeLatency(queries, milestone));
+        }
+        return latencies;
+    }
+
+    static RunScore.Latency summarizeLatency(List<QueryScore> queries, Milestone milestone) {
+        return new RunScore.Latency(
+                Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::observedMillis)),
+                Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::floorMillis)),
+                Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::getRatio)));
+    }
+
+    private static Stream<Timing> selectTimings(List<QueryScore> queries, Milestone milestone) {
+        return queries.stream().map(query -> query.timings().get(milestone)).filter(Objects::nonNull);
+    }
+
+    private RunScore.Cpu summarizeCpu(double documentCount) {
+        double elapsedMicros = seconds * 1e6;
+        double engineMicros = run.computeTotal(Counter.NODE_CPU_MICROS, range)
+                + run.computeTotal(Counter.COORDINATOR_CPU_MICROS, range);
+        return new RunScore.Cpu(
+                engineMicros == 0 ? Double.NaN : engineMicros / documentCount,
+                documentCount / seconds,
+                engineMicros / elapsedMicros,
+                run.computeIncreases(Counter.NODE_CPU_MICROS, range).length,
+                run.computeIncreases(Counter.COORDINATOR_CPU_MICROS, range).length,
+                run.computeTotal(Counter.GENERATOR_CPU_MICROS, range) / elapsedMicros,
+                run.computeTotal(Counter.SIMULATOR_CPU_MICROS, range) / elapsedMicros,
+                Arrays.stream(run.computeIncreases(Counter.SIMULATOR_BUSIEST_LOOP_CPU_MICROS, range))
+                                .max()
+                                .orElse(Double.NaN)
+                        / elapsedMicros);
+    }
+
+    private RunScore.Pods summarizePods(double documentCount, double documentsPerQuery) {
+        SimulatorReport report = run.getPodReport();
+        return new RunScore.Pods(
+                run.getFirstGenerator().world().layout().usesTls(),
+                report.requestsByProtocol(),
+                run.computeTotal(Counter.POD_REQUESTS, range) / documentCount * documentsPerQuery,
+                1 - run.computeTotal(Counter.POD_DOCUMENT_RESPONSES, range) / documentCount,
+                report.maxWindowCount(),
+                report.violationCount());
+    }
+
+    /** Without the fault, a query is expected to end at its floor times the median ratio of those that ended before. */
+    private RunScore.Fault summarizeFault(long faultEpochMillis) {
+        if (!range.contains(faultEpochMillis)) {
+            throw new IllegalArgumentException(
+                    "faultEpochMillis " + faultEpochMillis + " is outside the measured " + range);
+        }
+        List<QueryScore> earlier = measuredQueries.stream()
+                .filter(query -> query.range().endEpochMillis() <= faultEpochMillis)
+                .toList();
+        List<QueryScore> running = allQueries.stream()
+                .filter(query -> query.range().contains(faultEpochMillis))
+                .toList();
+        Distribution earlierRatios = summarizeLatency(earlier, Milestone.END).ratio();
+        double expectedRatio = earlierRatios.count() == 0 ? 1 : earlierRatios.p50();
+        return new RunScore.Fault(
+                faultEpochMillis,
+                running.size(),
+                running.stream().filter(QueryScore::isResumed).count(),
+                Distribution.of(selectTimings(running, Milestone.END)
+                        .mapToDouble(timing -> timing.observedMillis() - timing.floorMillis() * expectedRatio)));
+    }
+}

@@ -1,0 +1,181 @@
+package io.ltq.bench.verify;
+
+import io.ltq.api.Access;
+import io.ltq.api.Manifest;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryRequest;
+import io.ltq.bench.oracle.DocumentGraphs;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.simulator.content.PodContent;
+import io.ltq.simulator.content.PodHealth;
+import io.ltq.simulator.content.Response;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.jena.riot.RiotException;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the manifest entries of one query with what simulated pods would have answered its user at that time. */
+final class EntryVerifier implements DocumentSource {
+    /** How long the engine may skip a pod that it saw failing. */
+    private static final int POD_UNAVAILABLE_MILLIS = 5_000;
+
+    private static final Pattern MAX_AGE = Pattern.compile("max-age=(\\d+)");
+
+    private final PodContent content;
+    private final int viewer;
+    private final QueryRequest request;
+    private final long clockSkewMillis;
+    private final TimeRange queryRange;
+
+    EntryVerifier(PodContent content, QueryRecord record, long clockSkewMillis) {
+        this.content = content;
+        this.viewer = record.submission().viewer();
+        this.request = record.submission().request();
+        this.clockSkewMillis = clockSkewMillis;
+        this.queryRange = record.toTimeRange().extendBy(clockSkewMillis, clockSkewMillis);
+    }
+
+    void verifyEntries(Manifest manifest, ViolationCollector collector) {
+        long fetchedCount = manifest.documents().stream()
+                .filter(entry -> entry.outcome() != Outcome.SKIPPED)
+                .count();
+        if (fetchedCount > request.maxDocuments()) {
+            collector.addViolation(
+                    Check.OUTCOME, fetchedCount + " entries exceed maxDocuments " + request.maxDocuments());
+        }
+        manifest.documents().stream().filter(AnswerVerifier::hasRequiredFields).forEach(entry -> {
+            if (!isOutcomePossible(entry, manifest.documents().size())) {
+                collector.addViolation(Check.OUTCOME, "the pods gave no cause for " + entry);
+            } else if (entry.outcome() == Outcome.READ && !isFresh(entry)) {
+                collector.addViolation(
+                        Check.FRESHNESS,
+                        entry + " cannot serve a query from " + Instant.ofEpochMilli(queryRange.startEpochMillis())
+                                + " to " + Instant.ofEpochMilli(queryRange.endEpochMillis()));
+            }
+        });
+    }
+
+    @Override
+    public Stream<Body> findBodies(ManifestEntry entry) {
+        if (!AnswerVerifier.hasRequiredFields(entry)) {
+            return Stream.empty();
+        }
+        long document = content.resolveUrl(entry.url());
+        return LongStream.concat(
+                        LongStream.of(parseFetchedAt(entry)),
+                        getArrivalRange(entry).sampleInstants())
+                .mapToObj(instant -> content.getResponse(document, getRequester(entry), instant))
+                .filter(response -> response.getStatus() == 200)
+                .map(response -> new Body(response.getContentType(), response.copyBody()));
+    }
+
+    @Override
+    public byte @Nullable [] findJsonLdContext(String url) {
+        Response response = getInitialResponse(content.resolveUrl(url));
+        return response.getStatus() == 200 ? response.copyBody() : null;
+    }
+
+    /** Returns the user as whom the document of a {@code read} entry was requested. */
+    int getRequester(ManifestEntry entry) {
+        return entry.access() == Access.ANONYMOUS ? PodContent.ANONYMOUS : viewer;
+    }
+
+    /** Returns when the request behind a {@code read} entry can have reached its pod. */
+    TimeRange getArrivalRange(ManifestEntry entry) {
+        long fetchedAt = parseFetchedAt(entry);
+        return new TimeRange(fetchedAt, fetchedAt + request.fetchTimeoutMs())
+                .extendBy(clockSkewMillis, clockSkewMillis);
+    }
+
+    private boolean isOutcomePossible(ManifestEntry entry, int entryCount) {
+        long document = content.resolveUrl(entry.url());
+        if (document == PodContent.NO_DOCUMENT) {
+            return entry.outcome() == Outcome.SKIPPED || entry.outcome() == Outcome.ABSENT;
+        }
+        IntPredicate isListedStatus = status -> Objects.equals(status, entry.httpStatus());
+        return switch (entry.outcome()) {
+            case READ -> getArrivalRange(entry).sampleInstants().anyMatch(instant -> isWorking(document, instant));
+            case REDIRECTED -> Objects.equals(getInitialResponse(document).getLocation(), entry.location());
+            case DENIED -> hadStatus(document, viewer, isListedStatus.and(EntryVerifier::isDenial));
+            case ABSENT -> hadStatus(document, viewer, isListedStatus.and(status -> status == 404 || status == 410));
+            case NOT_RDF -> isUnparsable(entry.url(), document);
+            case FAILED, SKIPPED -> isReasonPossible(entry, document, entryCount);
+        };
+    }
+
+    private boolean isReasonPossible(ManifestEntry entry, long document, int entryCount) {
+        return switch (Objects.requireNonNull(entry.reason())) {
+            case TIMEOUT ->
+                content.getDelayMillis(document) >= request.fetchTimeoutMs() || hasFailed(document, queryRange);
+            case UNREACHABLE -> hasFailed(document, queryRange);
+            case POD_UNAVAILABLE ->
+                hasFailed(document, queryRange.extendBy(POD_UNAVAILABLE_MILLIS + (long) request.fetchTimeoutMs(), 0));
+            case HTTP_ERROR -> hadStatus(document, viewer, status -> status >= 500);
+            case CREDENTIAL_REJECTED -> hadStatus(document, viewer, status -> status == 401);
+            case CREDENTIAL_WITHHELD -> hadStatus(document, PodContent.ANONYMOUS, EntryVerifier::isDenial);
+            case TOO_MANY_REDIRECTS -> getInitialResponse(document).getLocation() != null;
+            case PARSE_ERROR -> isUnparsable(entry.url(), document);
+            case MAX_DOCUMENTS -> entryCount > request.maxDocuments();
+            case DEADLINE -> queryRange.toMillis() >= request.timeoutMs();
+            // Every simulated document must be fetchable, the hub's too.
+            case TOO_LARGE, BLOCKED_ADDRESS -> false;
+            // These depend on other queries or on the client; they count against coverage instead.
+            case POD_RATE_LIMIT, LIMIT_REACHED, CANCELLED -> true;
+        };
+    }
+
+    private boolean isFresh(ManifestEntry entry) {
+        long fetchedAt = parseFetchedAt(entry);
+        if (fetchedAt >= queryRange.startEpochMillis()) {
+            return fetchedAt <= queryRange.endEpochMillis();
+        }
+        Response response = content.getResponse(content.resolveUrl(entry.url()), getRequester(entry), fetchedAt);
+        Matcher maxAge = MAX_AGE.matcher(Objects.requireNonNullElse(response.getCacheControl(), ""));
+        long lifetimeSeconds = maxAge.find() ? Math.min(Long.parseLong(maxAge.group(1)), request.maxAgeSeconds()) : 0;
+        return queryRange.startEpochMillis() - fetchedAt <= lifetimeSeconds * 1_000;
+    }
+
+    private boolean isUnparsable(String url, long document) {
+        Response response = getInitialResponse(document);
+        try {
+            new DocumentGraphs(this::findJsonLdContext)
+                    .addDocument(url, response.getContentType(), response.copyBody());
+            return false;
+        } catch (RiotException exception) {
+            return response.getStatus() == 200;
+        }
+    }
+
+    private Response getInitialResponse(long document) {
+        return content.getResponse(document, viewer, queryRange.startEpochMillis());
+    }
+
+    private boolean hadStatus(long document, int user, IntPredicate condition) {
+        return queryRange
+                .sampleInstants()
+                .anyMatch(instant -> condition.test(content.getStatus(document, user, instant)));
+    }
+
+    private boolean hasFailed(long document, TimeRange range) {
+        return !range.sampleInstants().allMatch(instant -> isWorking(document, instant));
+    }
+
+    private boolean isWorking(long document, long epochMillis) {
+        return content.getHealth(PodContent.getPod(document), epochMillis) == PodHealth.WORKING;
+    }
+
+    private static boolean isDenial(int status) {
+        return status == 401 || status == 403;
+    }
+
+    private static long parseFetchedAt(ManifestEntry entry) {
+        return Instant.parse(entry.fetchedAt()).toEpochMilli();
+    }
+}

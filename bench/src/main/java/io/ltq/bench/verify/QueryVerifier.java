@@ -1,0 +1,119 @@
+package io.ltq.bench.verify;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.Manifest;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.bench.record.Canaries;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.QueryRecord.Attempt;
+import io.ltq.bench.record.QueryRecord.TimedEvent;
+import io.ltq.simulator.content.PodContent;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Runs every check that concerns one query on a client's record of it, against simulated pods. Thread-safe. */
+public final class QueryVerifier {
+    public static final long DEFAULT_CLOCK_SKEW_MILLIS = 100;
+
+    private final PodContent content;
+    private final long clockSkewMillis;
+
+    public QueryVerifier(PodContent content) {
+        this(content, DEFAULT_CLOCK_SKEW_MILLIS);
+    }
+
+    /** {@code clockSkewMillis} bounds the difference between the clocks of client, engine and pods. */
+    public QueryVerifier(PodContent content, long clockSkewMillis) {
+        this.content = content;
+        this.clockSkewMillis = clockSkewMillis;
+    }
+
+    /** Returns the violations in {@code record}. The answer is verified only if the record has its manifest. */
+    public List<Violation> verifyQuery(QueryRecord record) {
+        Optional<QueryEvent.Accepted> accepted = record.findEvent(QueryEvent.Accepted.class);
+        if (accepted.isEmpty()) {
+            return List.of();
+        }
+        ViolationCollector collector = new ViolationCollector(accepted.get().id());
+        checkLifecycle(record, collector);
+        checkReplay(record, collector);
+        int viewer = record.submission().viewer();
+        record.listEvents()
+                .forEach(event -> Canaries.findForeignViewer(event, viewer)
+                        .ifPresent(other -> collector.addViolation(
+                                Check.ISOLATION, "user " + viewer + " received a text of user " + other)));
+        Manifest manifest = record.manifest();
+        if (manifest != null) {
+            checkEcho(record.submission().request(), accepted.get(), manifest, collector);
+            EntryVerifier entries = new EntryVerifier(content, record, clockSkewMillis);
+            entries.verifyEntries(manifest, collector);
+            AnswerVerifier.verifyAnswer(manifest, listFinalEvents(record), entries)
+                    .forEach(violation -> collector.addViolation(violation.check(), violation.detail()));
+        }
+        return collector.getViolations();
+    }
+
+    private static void checkLifecycle(QueryRecord record, ViolationCollector collector) {
+        record.attempts().stream()
+                .filter(attempt -> attempt.afterAcceptance() && attempt.httpStatus() == ErrorCode.BUSY.getHttpStatus())
+                .forEach(attempt -> collector.addViolation(Check.ADMISSION, "a resume was refused: " + attempt));
+        Optional<QueryEvent.Failure> failure =
+                record.findEvent(QueryEvent.Failure.class).or(() -> Optional.ofNullable(record.failure()));
+        Optional<QueryEvent.End> end = record.findEvent(QueryEvent.End.class);
+        if (failure.isPresent() || end.isEmpty()) {
+            collector.addViolation(
+                    Check.TERMINATION, failure.map(Object::toString).orElse("the stream has no end event"));
+        } else {
+            collector.requireEqual(
+                    Check.OFFSETS,
+                    "the number of rows received",
+                    record.rowMillis().length,
+                    end.get().rowCount());
+        }
+    }
+
+    private static void checkReplay(QueryRecord record, ViolationCollector collector) {
+        List<QueryEvent.Row> replayedRows = record.replayedRows();
+        if (replayedRows != null) {
+            List<QueryEvent> rows = record.listEvents().stream()
+                    .filter(QueryEvent.Row.class::isInstance)
+                    .toList();
+            collector.requireEqual(Check.OFFSETS, "the number of replayed rows", replayedRows.size(), rows.size());
+            for (int offset = 0; offset < Math.min(rows.size(), replayedRows.size()); offset++) {
+                collector.requireEqual(Check.OFFSETS, "a replayed row", replayedRows.get(offset), rows.get(offset));
+            }
+        }
+    }
+
+    /** The manifest is the basis of all other checks, so it must describe the query that the client sent. */
+    private static void checkEcho(
+            QueryRequest request, QueryEvent.Accepted accepted, Manifest manifest, ViolationCollector collector) {
+        collector.requireEqual(Check.LABEL, "manifest.id", manifest.id(), accepted.id());
+        collector.requireEqual(Check.LABEL, "manifest.query", manifest.query(), request.query());
+        collector.requireEqual(
+                Check.REACHABILITY,
+                "manifest.seeds",
+                Set.copyOf(manifest.seeds()),
+                Set.copyOf(request.seeds() == null ? accepted.seeds() : request.seeds()));
+        collector.requireEqual(
+                Check.REACHABILITY,
+                "manifest.reachability",
+                manifest.reachability(),
+                request.reachability() == null ? accepted.reachability() : request.reachability());
+    }
+
+    /** Omits the previews before the last resume, since a successor may read other versions of their documents. */
+    private static List<QueryEvent> listFinalEvents(QueryRecord record) {
+        int lastResumeMillis = record.attempts().stream()
+                .filter(Attempt::afterAcceptance)
+                .mapToInt(Attempt::startMillis)
+                .max()
+                .orElse(Integer.MIN_VALUE);
+        return record.events().stream()
+                .filter(timed -> timed.millis() > lastResumeMillis || !(timed.event() instanceof QueryEvent.Preview))
+                .map(TimedEvent::event)
+                .toList();
+    }
+}

@@ -1,0 +1,125 @@
+package io.ltq.bench.score;
+
+import static io.ltq.bench.ReferenceEngine.END_MILLIS;
+import static io.ltq.bench.ReferenceEngine.START_EPOCH_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.QueryEvent;
+import io.ltq.bench.ReferenceEngine;
+import io.ltq.bench.record.Counter;
+import io.ltq.bench.record.CounterSeries;
+import io.ltq.bench.record.GeneratorRecord;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.RecordWriter;
+import io.ltq.bench.record.RunRecord;
+import io.ltq.bench.record.TimeRange;
+import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.world.QueryShape;
+import io.ltq.simulator.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scores a run of 10 s with two generators: one query that reads six documents, and one refused as busy. */
+class RunScorerTest {
+    private static final World WORLD = ReferenceEngine.createWorld();
+    private static final QueryRecord ANSWERED = ReferenceEngine.recordQuery(WORLD, QueryShape.CELEBRITY);
+    private static final QueryRecord REFUSED = new QueryRecord(
+            ANSWERED.submission(),
+            List.of(new QueryRecord.Attempt("http://engine.test", "/v1/queries", 2, 7, 429, false)),
+            List.of(),
+            new int[0],
+            new QueryEvent.Failure(ErrorCode.BUSY, "overloaded"),
+            null,
+            null);
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void writeFirstGenerator() throws IOException {
+        writeGenerator(
+                0,
+                ANSWERED,
+                Map.of(
+                        // The second node restarts, which resets its counter.
+                        Counter.NODE_CPU_MICROS,
+                                List.of(createSeries(1_000, 1_100, 1_200, 9_000), createSeries(500, 700, 80)),
+                        Counter.COORDINATOR_CPU_MICROS, List.of(createSeries(0, 60, 120)),
+                        Counter.POD_REQUESTS, List.of(createSeries(0, 4, 4)),
+                        Counter.POD_DOCUMENT_RESPONSES, List.of(createSeries(0, 3, 3))));
+    }
+
+    @Test
+    void mergesGeneratorsIntoOneScore() throws Exception {
+        writeGenerator(1, REFUSED, Map.of());
+        RunScorer scorer = RunScorer.readRun(RunRecord.openDirectory(directory), Integer.MAX_VALUE);
+        RunScore score = scorer.computeScore(null);
+
+        assertThat(score.load().achievedRate()).isEqualTo(0.1);
+        assertThat(score.load().busyReplyMillis().max()).isEqualTo(7);
+        assertThat(score.cpu().microsPerDocument()).isCloseTo(100, within(1e-9));
+        assertThat(score.pods().requestsPerQuery()).isCloseTo(4, within(1e-9));
+        assertThat(score.pods().cacheHitShare()).isCloseTo(0.5, within(1e-9));
+        assertThat(ScoreReport.formatReport(score))
+                .containsPattern("FAIL busy replies, % +50.000")
+                .containsPattern("ok +coverage, % +100.000")
+                .contains("OUTSIDE BOUNDS");
+        assertThat(scorer.formatTimeline())
+                .startsWith("second,arrivals,busy,")
+                .contains("\n0,2,1,")
+                .hasLineCount(7);
+    }
+
+    @Test
+    void scoresQueriesRunningAtFaultSeparately() throws Exception {
+        writeGenerator(1, REFUSED, Map.of());
+        RunScore score = RunScorer.readRun(RunRecord.openDirectory(directory), Integer.MAX_VALUE)
+                .computeScore(START_EPOCH_MILLIS + 100);
+
+        assertThat(score.getRatio(Milestone.END).count()).isZero();
+        assertThat(score.fault().runningCount()).isEqualTo(1);
+        assertThat(score.fault().addedMillis().p99())
+                .isEqualTo(END_MILLIS
+                        - FloorModel.computeFloor(WORLD, ANSWERED.submission())
+                                .millis()
+                                .get(Milestone.END));
+    }
+
+    @Test
+    void rejectsRunWithMissingGenerator() {
+        assertThatThrownBy(() -> RunRecord.openDirectory(directory))
+                .hasMessageContaining("expected the records of 2 generators");
+    }
+
+    private void writeGenerator(int index, QueryRecord query, Map<Counter, List<CounterSeries>> counters)
+            throws IOException {
+        try (RecordWriter writer = new RecordWriter(directory.resolve("machine" + index), index)) {
+            writer.writeQueryRecord(query);
+            writer.writeGeneratorRecord(new GeneratorRecord(
+                    WORLD.getDescriptor(),
+                    new TimeRange(START_EPOCH_MILLIS, START_EPOCH_MILLIS + 10_000),
+                    0.2,
+                    1,
+                    index,
+                    2,
+                    counters,
+                    new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of())));
+        }
+    }
+
+    /** Returns samples 5 s apart. */
+    private static CounterSeries createSeries(long... values) {
+        return new CounterSeries(IntStream.range(0, values.length)
+                .mapToObj(index -> new CounterSeries.Sample(START_EPOCH_MILLIS + index * 5_000L, values[index]))
+                .toList());
+    }
+}
