@@ -35,13 +35,19 @@ public interface Evaluator {
      */
     boolean runSlice(int stepBudget) throws LtqException;
 
-    /** Returns whether further documents cannot add a row: a streamed LIMIT is reached or an ASK is true. */
+    /**
+     * Returns whether further documents cannot add a row: a LIMIT without ORDER BY is reached or an ASK is true. Rows
+     * may still be waiting for {@link #closeInput}.
+     */
     boolean isSatisfied();
 
     /** Makes the following slices compute a preview, unless all rows stream or the answer cannot have changed. */
     void requestPreview(int rowLimit);
 
-    /** Returns the rows of the requested preview once, when it is ready, and null otherwise. */
+    /**
+     * Returns the rows of the requested preview once, when it is ready, and null otherwise. A preview that equals the
+     * previous one is not returned, nor is an empty first one.
+     */
     @Nullable
     List<int[]> pollPreview();
 

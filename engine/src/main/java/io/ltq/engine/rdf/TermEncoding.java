@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.RdfTerm;
 import java.util.Arrays;
+import org.apache.jena.datatypes.BaseDatatype;
+import org.apache.jena.datatypes.RDFDatatype;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.vocabulary.XSD;
 
 /**
  * The byte form of an RDF term. Two terms are the same exactly when their encodings are. Query logs store this form.
@@ -23,6 +26,9 @@ import org.apache.jena.graph.NodeFactory;
  * The marker bytes never occur in UTF-8.
  */
 public final class TermEncoding {
+    /** Parsing a number takes quadratic time, so a longer typed literal is a term without a value. */
+    public static final int MAX_VALUE_LENGTH = 1_000;
+
     static final byte BLANK_NODE = (byte) 0xF8;
     static final byte LITERAL = (byte) 0xF9;
     static final byte LANGUAGE = (byte) 0xFA;
@@ -89,8 +95,27 @@ public final class TermEncoding {
         }
         return term.datatype() == null
                 ? NodeFactory.createLiteralString(term.value())
-                : NodeFactory.createLiteralDT(
-                        term.value(), TypeMapper.getInstance().getSafeTypeByName(term.datatype()));
+                : createTypedLiteral(term.value(), term.datatype());
+    }
+
+    /**
+     * Creates a literal from untrusted text. An unknown datatype is not added to Jena's global registry, which never
+     * shrinks. Only XSD datatypes are given a value; any other literal's datatype is a plain {@link BaseDatatype}.
+     */
+    public static Node createTypedLiteral(String lexicalForm, String datatypeIri) {
+        if (datatypeIri.equals(XSDDatatype.XSDstring.getURI())) {
+            return NodeFactory.createLiteralString(lexicalForm);
+        }
+        RDFDatatype datatype = datatypeIri.startsWith(XSD.NS) && lexicalForm.length() <= MAX_VALUE_LENGTH
+                ? TypeMapper.getInstance().getTypeByName(datatypeIri)
+                : null;
+        try {
+            return NodeFactory.createLiteralDT(
+                    lexicalForm, datatype == null ? new BaseDatatype(datatypeIri) : datatype);
+        } catch (IllegalArgumentException e) {
+            // A field of a date or duration overflows Jena's representation.
+            return NodeFactory.createLiteralDT(lexicalForm, new BaseDatatype(datatypeIri));
+        }
     }
 
     private static byte[] appendPart(byte[] head, byte marker, String text) {

@@ -1,0 +1,160 @@
+package io.ltq.engine.evaluation;
+
+import static io.ltq.engine.evaluation.state.RowTable.NO_ROW;
+import static io.ltq.engine.evaluation.state.SupportGraph.SUPPORT_SLOT;
+
+import io.ltq.engine.evaluation.modifier.SortKey;
+import io.ltq.engine.evaluation.plan.Emission;
+import io.ltq.engine.evaluation.plan.OperatorContext;
+import io.ltq.engine.evaluation.planner.ResultPlan;
+import io.ltq.engine.evaluation.state.IntColumn;
+import io.ltq.engine.evaluation.state.RankedList;
+import io.ltq.engine.evaluation.state.Revertible;
+import io.ltq.engine.evaluation.state.RowTable;
+import io.ltq.engine.evaluation.state.SlotSet;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the root operator's rows into the client's: it subtracts restored rows, applies a streaming LIMIT and computes
+ * ranks. During a preview it collects rows instead of emitting them. Confined to the query's thread.
+ */
+final class ResultStream implements Revertible {
+    private final OperatorContext context;
+    private final RowSink sink;
+    private final int[] resultSlots;
+    /** The slots of the sort keys that are not results. */
+    private final int[] hiddenKeySlots;
+
+    private final long rowLimit;
+    private final boolean isRanked;
+    /** Whether ranks or previews need the rows emitted so far. */
+    private final boolean storesRows;
+
+    private final RowTable rows;
+    private final IntComparator comparator;
+    private final RankedList rankedRows;
+    private final RowTable restoredRows;
+    /** For each distinct restored row, how many more times it has to be derived before it is new. */
+    private final IntColumn restoredCounts;
+
+    private final int[] restoredRow;
+    private int rowCount;
+    private int checkpointRowCount;
+    private @Nullable RankedList previewRows;
+    private int previewRowLimit;
+
+    ResultStream(ResultPlan plan, OperatorContext context, RowSink sink) {
+        SlotSet keySlots = SortKey.collectSlots(plan.rankKeys());
+        SlotSet storedSlots = SlotSet.of(plan.resultSlots()).union(keySlots);
+        this.context = context;
+        this.sink = sink;
+        this.resultSlots = plan.resultSlots();
+        this.hiddenKeySlots = plan.rankKeys().stream()
+                .mapToInt(SortKey::slot)
+                .filter(keySlots.difference(SlotSet.of(resultSlots))::contains)
+                .toArray();
+        this.rowLimit = plan.rowLimit();
+        this.isRanked = !plan.rankKeys().isEmpty();
+        this.storesRows = isRanked || plan.root().getSchema().emission() == Emission.MIXED;
+        this.rows = context.getRegistry().createTable(storedSlots);
+        this.comparator = SortKey.createComparator(plan.rankKeys(), rows, context.getTermOrder());
+        this.rankedRows = new RankedList(comparator);
+        this.restoredRows = context.getRegistry().createTable(storedSlots);
+        this.restoredCounts = context.getRegistry().createColumn();
+        this.restoredRow = context.createRow();
+    }
+
+    void restoreRow(int[] terms, int[] sortKey) {
+        for (int index = 0; index < resultSlots.length; index++) {
+            restoredRow[resultSlots[index]] = terms[index];
+        }
+        for (int index = 0; index < hiddenKeySlots.length; index++) {
+            restoredRow[hiddenKeySlots[index]] = sortKey[index];
+        }
+        restoredCounts.incrementValue(restoredRows.internRow(restoredRow));
+        recordRow(restoredRow);
+    }
+
+    /** Returns whether the stream, or the current preview, needs no more rows. */
+    boolean isFull() {
+        return rowCount >= rowLimit || (previewRows != null && !isRanked && rowCount >= previewRowLimit);
+    }
+
+    void addRow(int[] row) {
+        if (subtractRestoredRow(row)) {
+            return;
+        }
+        if (previewRows != null) {
+            previewRows.insertElement(rows.addRow(row));
+            rowCount++;
+            return;
+        }
+        int rank = recordRow(row);
+        IntList documents = context.isClosed()
+                ? IntLists.emptyList()
+                : context.getSupports().listDocuments(row[SUPPORT_SLOT]);
+        context.getBudget().chargeSteps(documents.size());
+        sink.acceptRow(selectTerms(row, resultSlots), selectTerms(row, hiddenKeySlots), rank, documents);
+    }
+
+    /** Collects the following rows, after the first of those emitted so far, until the checkpoint is restored. */
+    void startPreview(int limit) {
+        previewRowLimit = limit;
+        int[] firstRows = isRanked
+                ? rankedRows.listFirst(limit)
+                : IntStream.range(0, Math.min(limit, rows.getRowCount())).toArray();
+        previewRows = new RankedList(comparator, firstRows);
+    }
+
+    int[][] listPreviewRows() {
+        int[] rowIndexes = Objects.requireNonNull(previewRows).listFirst(previewRowLimit);
+        int[][] preview = new int[rowIndexes.length][];
+        int[] row = new int[restoredRow.length];
+        for (int index = 0; index < preview.length; index++) {
+            rows.readRow(rowIndexes[index], row);
+            preview[index] = selectTerms(row, resultSlots);
+        }
+        return preview;
+    }
+
+    @Override
+    public void saveCheckpoint() {
+        checkpointRowCount = rowCount;
+    }
+
+    @Override
+    public void restoreCheckpoint() {
+        rowCount = checkpointRowCount;
+        previewRows = null;
+    }
+
+    /** Counts {@code row} as emitted and returns its rank. */
+    private int recordRow(int[] row) {
+        int offset = rowCount++;
+        if (storesRows) {
+            rows.addRow(row);
+        }
+        return isRanked ? rankedRows.insertElement(offset) : offset;
+    }
+
+    private boolean subtractRestoredRow(int[] row) {
+        int index = restoredRows.findInternedRow(row);
+        if (index == NO_ROW || restoredCounts.getValue(index) == 0) {
+            return false;
+        }
+        restoredCounts.setValue(index, restoredCounts.getValue(index) - 1);
+        return true;
+    }
+
+    private static int[] selectTerms(int[] row, int[] slots) {
+        int[] terms = new int[slots.length];
+        Arrays.setAll(terms, index -> row[slots[index]]);
+        return terms;
+    }
+}

@@ -1,0 +1,117 @@
+package io.ltq.engine.evaluation.dataset;
+
+import static io.ltq.engine.evaluation.state.SupportGraph.SUPPORT_SLOT;
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.engine.evaluation.state.IntColumn;
+import io.ltq.engine.evaluation.state.RowTable;
+import io.ltq.engine.evaluation.state.SlotSet;
+import io.ltq.engine.evaluation.state.StateRegistry;
+import io.ltq.engine.evaluation.state.SupportGraph;
+import io.ltq.engine.rdf.TermDictionary;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of data into one evaluation. Its tables are not part of checkpoints, because data that arrives
+ * during a preview must outlast it. Confined to the query's thread.
+ */
+public final class DatasetInput {
+    private static final PatternTable[] NO_TABLES = {};
+
+    private record DocumentTable(RowTable table, int[] slots, IntPredicate includesUrl) {}
+
+    private final TermDictionary dictionary;
+    private final StateRegistry registry;
+    private final List<PatternTable> patternTables = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<PatternTable[]> tablesByPredicate = new Int2ObjectOpenHashMap<>();
+    private final List<DocumentTable> documentTables = new ArrayList<>();
+    private final Map<Set<String>, IntSet> internedUrlSets = new HashMap<>();
+    private final IntColumn urlOfDocument;
+    private final int[] row;
+    private boolean needsUrls;
+    private long matchCount;
+
+    public DatasetInput(TermDictionary dictionary, StateRegistry registry, int slotCount) {
+        this.dictionary = dictionary;
+        this.registry = registry;
+        this.urlOfDocument = new IntColumn(registry);
+        this.row = new int[slotCount];
+        tablesByPredicate.defaultReturnValue(NO_TABLES);
+    }
+
+    /** Returns a new table that will receive the distinct solutions of {@code pattern}. */
+    public RowTable createPatternTable(TriplePattern pattern) {
+        GraphScope graph = pattern.graph();
+        needsUrls |= graph.slot() != GraphScope.MERGED || graph.documentUrls() != null;
+        PatternTable created = new PatternTable(pattern, createUrlTest(graph.documentUrls()), dictionary, registry);
+        patternTables.add(created);
+        int predicate = created.getSelector().predicate();
+        PatternTable[] previous = tablesByPredicate.get(predicate);
+        PatternTable[] extended = Arrays.copyOf(previous, previous.length + 1);
+        extended[previous.length] = created;
+        tablesByPredicate.put(predicate, extended);
+        return created.getTable();
+    }
+
+    /** Returns a new table that will receive the URL, in all {@code slots}, of each document in {@code documentUrls}. */
+    public RowTable createDocumentTable(SlotSet slots, @Nullable Set<String> documentUrls) {
+        RowTable table = new RowTable(slots, registry);
+        documentTables.add(new DocumentTable(table, slots.toArray(), createUrlTest(documentUrls)));
+        return table;
+    }
+
+    public void addDocument(int documentIndex, int url) {
+        if (needsUrls) {
+            urlOfDocument.setValue(documentIndex, url);
+        }
+        for (DocumentTable target : documentTables) {
+            if (target.includesUrl().test(url)) {
+                row[SUPPORT_SLOT] = SupportGraph.ofDocument(documentIndex);
+                for (int slot : target.slots()) {
+                    row[slot] = url;
+                }
+                matchCount += target.table().addRowIfAbsent(row) ? 1 : 0;
+            }
+        }
+    }
+
+    public void addTriple(int subject, int predicate, int object, int documentIndex) {
+        int url = urlOfDocument.getValue(documentIndex);
+        row[SUPPORT_SLOT] = SupportGraph.ofDocument(documentIndex);
+        for (PatternTable table : tablesByPredicate.get(predicate)) {
+            matchCount += table.addTriple(subject, predicate, object, url, row) ? 1 : 0;
+        }
+        for (PatternTable table : tablesByPredicate.get(NONE)) {
+            matchCount += table.addTriple(subject, predicate, object, url, row) ? 1 : 0;
+        }
+    }
+
+    /** Returns the number of rows in all tables. The answer cannot change while it stays the same. */
+    public long getMatchCount() {
+        return matchCount;
+    }
+
+    public List<PatternTable> getPatternTables() {
+        return Collections.unmodifiableList(patternTables);
+    }
+
+    private IntPredicate createUrlTest(@Nullable Set<String> documentUrls) {
+        if (documentUrls == null) {
+            return url -> true;
+        }
+        IntSet urls = internedUrlSets.computeIfAbsent(
+                documentUrls, key -> IntOpenHashSet.toSet(key.stream().mapToInt(dictionary::internIri)));
+        return urls::contains;
+    }
+}

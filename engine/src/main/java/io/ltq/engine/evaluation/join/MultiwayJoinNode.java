@@ -1,0 +1,51 @@
+package io.ltq.engine.evaluation.join;
+
+import io.ltq.engine.evaluation.expression.Expression;
+import io.ltq.engine.evaluation.plan.Operator;
+import io.ltq.engine.evaluation.plan.OperatorContext;
+import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.plan.Schema;
+import io.ltq.engine.evaluation.state.SlotSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An inner join of any number of inputs, each of which always binds the slots that it shares with another. */
+public final class MultiwayJoinNode extends PlanNode {
+    private final List<Expression> conditions;
+
+    public MultiwayJoinNode(List<PlanNode> inputs, List<Expression> conditions) {
+        super(inputs.stream().map(PlanNode::getSchema).reduce(Schema::joinWith).orElseThrow(), inputs);
+        this.conditions = conditions;
+    }
+
+    @Override
+    public PlanNode addFilter(Expression condition) {
+        SlotSet readSlots = condition.getSlots().intersection(getSlots());
+        List<PlanNode> inputs = new ArrayList<>(getInputs());
+        for (int index = 0; index < inputs.size(); index++) {
+            if (inputs.get(index).getSlots().containsAll(readSlots)) {
+                inputs.set(index, inputs.get(index).addFilter(condition));
+                return new MultiwayJoinNode(inputs, conditions);
+            }
+        }
+        return new MultiwayJoinNode(
+                inputs, Stream.concat(conditions.stream(), Stream.of(condition)).toList());
+    }
+
+    @Override
+    public Operator createOperator(OperatorContext context) {
+        List<JoinInput> inputs = new ArrayList<>();
+        for (PlanNode input : getInputs()) {
+            inputs.add(new JoinInput(inputs.size(), input, context));
+        }
+        ProbeRouter router = new ProbeRouter(inputs, conditions, context);
+        context.addReport(router::describeProbeOrders);
+        return context.getRegistry().registerState(new MultiwayJoin(inputs, router, context));
+    }
+
+    @Override
+    public String describeNode() {
+        return getInputs().size() + "-way join" + (conditions.isEmpty() ? "" : " where " + conditions);
+    }
+}

@@ -1,0 +1,93 @@
+package io.ltq.engine.evaluation.join;
+
+import io.ltq.engine.evaluation.expression.Expression;
+import io.ltq.engine.evaluation.state.RowIndex;
+import io.ltq.engine.evaluation.state.SlotSet;
+import io.ltq.engine.evaluation.state.StepBudget;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The lookup of one input's rows for a partial solution that covers a given set of inputs, with its statistics. */
+final class Probe {
+    private final JoinInput input;
+    private final RowIndex index;
+    private final boolean hasKey;
+    private final BitSet coveredInputs;
+    private final List<Expression> conditions;
+    private @Nullable ProbeChoice nextChoice;
+    private int firstMatch;
+    private long lookupCount;
+    private long matchCount;
+
+    /**
+     * Creates a probe of {@code input} by {@code keySlots}.
+     *
+     * @param coveredInputs the positions of the inputs that the partial solution covers after this probe
+     * @param conditions the filters whose last missing variable this probe binds
+     */
+    Probe(JoinInput input, SlotSet keySlots, BitSet coveredInputs, List<Expression> conditions) {
+        this.input = input;
+        this.index = input.getIndex(keySlots);
+        this.hasKey = !keySlots.isEmpty();
+        this.coveredInputs = coveredInputs;
+        this.conditions = conditions;
+    }
+
+    /** Looks up the matches of {@code row}, which begin at {@link #getFirstMatch}, and returns their number. */
+    int findMatches(int[] row, StepBudget budget) {
+        budget.chargeSteps(1 + index.extendTo(input.getConsumedRowCount()));
+        firstMatch = index.findMatch(row);
+        int count = index.countMatches(firstMatch);
+        lookupCount++;
+        matchCount += count;
+        return count;
+    }
+
+    /** Returns the mean number of matches. It starts at 0.5, so an untried probe displaces one that rejects nothing. */
+    double estimateFanOut() {
+        return (matchCount + 1.0) / (lookupCount + 2.0);
+    }
+
+    /** Returns false for a cross product. */
+    boolean hasKey() {
+        return hasKey;
+    }
+
+    JoinInput getInput() {
+        return input;
+    }
+
+    RowIndex getIndex() {
+        return index;
+    }
+
+    BitSet getCoveredInputs() {
+        return coveredInputs;
+    }
+
+    List<Expression> getConditions() {
+        return conditions;
+    }
+
+    int getFirstMatch() {
+        return firstMatch;
+    }
+
+    long getLookupCount() {
+        return lookupCount;
+    }
+
+    long getMatchCount() {
+        return matchCount;
+    }
+
+    @Nullable
+    ProbeChoice getNextChoice() {
+        return nextChoice;
+    }
+
+    void setNextChoice(ProbeChoice choice) {
+        nextChoice = choice;
+    }
+}

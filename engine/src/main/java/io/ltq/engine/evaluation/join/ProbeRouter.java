@@ -1,0 +1,104 @@
+package io.ltq.engine.evaluation.join;
+
+import io.ltq.engine.evaluation.expression.Expression;
+import io.ltq.engine.evaluation.plan.OperatorContext;
+import io.ltq.engine.evaluation.state.SlotSet;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The probe orders of one n-way join, as a graph over sets of covered inputs. Only the sets that rows reach exist. */
+final class ProbeRouter {
+    /** Bounds the lookups per step and the size of the graph in a join of very many inputs. */
+    private static final int MAX_CANDIDATES = 8;
+
+    private static final int BYTES_PER_PROBE = 200;
+
+    private final List<JoinInput> inputs;
+    private final List<Expression> conditions;
+    private final OperatorContext context;
+    private final SlotSet allSlots;
+    private final Probe[] entries;
+    private final Map<BitSet, ProbeChoice> choices = new HashMap<>();
+
+    ProbeRouter(List<JoinInput> inputs, List<Expression> conditions, OperatorContext context) {
+        this.inputs = inputs;
+        this.conditions = conditions;
+        this.context = context;
+        this.allSlots = collectSlots(inputs.stream());
+        this.entries = inputs.stream()
+                .map(input -> createProbe(input, new BitSet(), SlotSet.EMPTY))
+                .toArray(Probe[]::new);
+    }
+
+    /** Returns the first step for a row consumed from {@code input}; it needs no lookup. */
+    Probe getEntry(JoinInput input) {
+        return entries[input.getPosition()];
+    }
+
+    ProbeChoice getChoiceAfter(Probe probe) {
+        ProbeChoice choice = probe.getNextChoice();
+        if (choice == null) {
+            choice = choices.computeIfAbsent(probe.getCoveredInputs(), this::createChoice);
+            probe.setNextChoice(choice);
+        }
+        return choice;
+    }
+
+    /** Lists, for each input, the order now preferred for its rows, with each probe's matches and lookups. */
+    String describeProbeOrders() {
+        StringBuilder text = new StringBuilder(inputs.size() + "-way join, probe orders (matches/lookups):\n");
+        for (Probe entry : entries) {
+            JoinInput input = entry.getInput();
+            text.append("  #%d %s: %d rows"
+                    .formatted(input.getPosition() + 1, input.getNode().describeNode(), input.getConsumedRowCount()));
+            for (ProbeChoice choice = entry.getNextChoice(); choice != null; ) {
+                Probe probe = choice.getPreferredProbe();
+                text.append(" -> #%d (%d/%d)"
+                        .formatted(probe.getInput().getPosition() + 1, probe.getMatchCount(), probe.getLookupCount()));
+                choice = probe.getNextChoice();
+            }
+            text.append('\n');
+        }
+        return text.toString();
+    }
+
+    private ProbeChoice createChoice(BitSet covered) {
+        context.getBudget().chargeSteps(inputs.size() * MAX_CANDIDATES);
+        SlotSet boundSlots = collectSlots(covered.stream().mapToObj(inputs::get));
+        List<Probe> candidates = inputs.stream()
+                .filter(input -> !covered.get(input.getPosition()))
+                .sorted(Comparator.comparingInt(
+                        input -> rankWithoutData(input.getNode().getSlots(), boundSlots)))
+                .limit(MAX_CANDIDATES)
+                .map(input -> createProbe(input, covered, boundSlots))
+                .toList();
+        return new ProbeChoice(candidates, context.getProbeOrder());
+    }
+
+    /** The zero-knowledge order: cross products last, and otherwise the fewest new variables first. */
+    private int rankWithoutData(SlotSet inputSlots, SlotSet boundSlots) {
+        return inputSlots.difference(boundSlots).size() + (inputSlots.intersects(boundSlots) ? 0 : allSlots.size());
+    }
+
+    private Probe createProbe(JoinInput input, BitSet coveredBefore, SlotSet boundBefore) {
+        context.getRegistry().addRetainedBytes(BYTES_PER_PROBE);
+        BitSet covered = (BitSet) coveredBefore.clone();
+        covered.set(input.getPosition());
+        SlotSet inputSlots = input.getNode().getSlots();
+        SlotSet missingBefore = allSlots.difference(boundBefore);
+        SlotSet missingAfter = missingBefore.difference(inputSlots);
+        List<Expression> completed = conditions.stream()
+                .filter(condition -> condition.getSlots().intersects(missingBefore)
+                        && !condition.getSlots().intersects(missingAfter))
+                .toList();
+        return new Probe(input, inputSlots.intersection(boundBefore), covered, completed);
+    }
+
+    private static SlotSet collectSlots(Stream<JoinInput> inputs) {
+        return inputs.map(input -> input.getNode().getSlots()).reduce(SlotSet.EMPTY, SlotSet::union);
+    }
+}

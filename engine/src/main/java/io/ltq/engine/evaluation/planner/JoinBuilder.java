@@ -1,0 +1,108 @@
+package io.ltq.engine.evaluation.planner;
+
+import io.ltq.engine.evaluation.join.BinaryJoinNode;
+import io.ltq.engine.evaluation.join.MultiwayJoinNode;
+import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.scan.DocumentsNode;
+import io.ltq.engine.evaluation.scan.ValuesNode;
+import io.ltq.engine.evaluation.state.SlotSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.jena.sparql.core.TriplePath;
+
+/** Collects the operands of one inner join, and chooses the join operators for them. */
+final class JoinBuilder {
+    private final Scope scope;
+    private final List<PlanNode> inputs = new ArrayList<>();
+    private final PathPlanner paths;
+
+    JoinBuilder(PlanningContext context, Scope scope) {
+        this.scope = scope;
+        this.paths = new PathPlanner(context, scope, inputs);
+    }
+
+    JoinBuilder addInput(PlanNode input) {
+        inputs.add(input);
+        return this;
+    }
+
+    void addPath(TriplePath path) {
+        paths.addPath(path, path);
+    }
+
+    /** Adds {@code path}, which is a part of the query's property path {@code source}. */
+    JoinBuilder addPath(TriplePath path, TriplePath source) {
+        paths.addPath(path, source);
+        return this;
+    }
+
+    /** Returns the join of the operands and of the inputs that bind the scope's partition slots. */
+    PlanNode buildJoin() {
+        paths.addClosures();
+        if (scope.outerValues() != null) {
+            inputs.add(0, scope.outerValues());
+        }
+        SlotSet graphSlots = scope.graph().getSlots();
+        if (!graphSlots.isEmpty()
+                && inputs.stream()
+                        .noneMatch(input -> input.getSchema().boundSlots().containsAll(graphSlots))) {
+            inputs.add(new DocumentsNode(graphSlots, scope.graph().documentUrls()));
+        }
+        return joinPlans(inputs);
+    }
+
+    /** Joins {@code plans} with one n-way join, except for those in which a shared variable may be unbound. */
+    static PlanNode joinPlans(List<PlanNode> plans) {
+        SlotSet sharedSlots = findSharedSlots(plans);
+        List<PlanNode> fullyBound = new ArrayList<>();
+        List<PlanNode> operands = new ArrayList<>();
+        for (PlanNode plan : plans) {
+            boolean isFullyBound =
+                    plan.getSchema().boundSlots().containsAll(plan.getSlots().intersection(sharedSlots));
+            (isFullyBound ? fullyBound : operands).add(plan);
+        }
+        if (operands.isEmpty()) {
+            return createMultiwayJoin(fullyBound);
+        }
+        // One n-way join per connected component, lest those that only the other operands connect form a product.
+        while (!fullyBound.isEmpty()) {
+            operands.add(createMultiwayJoin(removeComponent(fullyBound)));
+        }
+        List<PlanNode> ordered = new ArrayList<>();
+        while (!operands.isEmpty()) {
+            ordered.addAll(removeComponent(operands));
+        }
+        return ordered.stream().reduce(BinaryJoinNode::createJoin).orElseThrow();
+    }
+
+    private static PlanNode createMultiwayJoin(List<PlanNode> plans) {
+        return switch (plans.size()) {
+            case 0 -> ValuesNode.UNIT;
+            case 1 -> plans.get(0);
+            default -> new MultiwayJoinNode(plans, List.of());
+        };
+    }
+
+    /** Removes the first plan and all that are connected to it, and returns them, each after one it shares a slot with. */
+    private static List<PlanNode> removeComponent(List<PlanNode> plans) {
+        List<PlanNode> component = new ArrayList<>(List.of(plans.remove(0)));
+        for (int index = 0; index < component.size(); index++) {
+            SlotSet slots = component.get(index).getSlots();
+            Predicate<PlanNode> isAdjacent = plan -> plan.getSlots().intersects(slots);
+            plans.stream().filter(isAdjacent).forEach(component::add);
+            plans.removeIf(isAdjacent);
+        }
+        return component;
+    }
+
+    private static SlotSet findSharedSlots(List<PlanNode> plans) {
+        SlotSet seen = SlotSet.EMPTY;
+        SlotSet shared = SlotSet.EMPTY;
+        for (PlanNode plan : plans) {
+            shared = shared.union(seen.intersection(plan.getSlots()));
+            seen = seen.union(plan.getSlots());
+        }
+        return shared;
+    }
+}

@@ -1,0 +1,35 @@
+package io.ltq.engine.evaluation.scan;
+
+import io.ltq.engine.evaluation.plan.Operator;
+import io.ltq.engine.evaluation.plan.OperatorContext;
+import io.ltq.engine.evaluation.state.RowTable;
+
+/** Returns each row of a dataset table once. A join may use the rows returned so far in place. */
+public final class TableScan extends Operator {
+    private final RowTable table;
+    private int returnedRowCount;
+
+    TableScan(RowTable table, OperatorContext context) {
+        super(context);
+        this.table = table;
+    }
+
+    @Override
+    public boolean advanceRow() {
+        if (returnedRowCount == table.getRowCount()
+                || context.getPhase() == OperatorContext.Phase.PREVIEW
+                || !budget.tryStep()) {
+            return false;
+        }
+        table.readRow(returnedRowCount++, row);
+        return true;
+    }
+
+    public RowTable getTable() {
+        return table;
+    }
+
+    public int getReturnedRowCount() {
+        return returnedRowCount;
+    }
+}

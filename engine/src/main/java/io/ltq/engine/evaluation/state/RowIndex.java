@@ -1,0 +1,163 @@
+package io.ltq.engine.evaluation.state;
+
+import static io.ltq.engine.evaluation.state.RowTable.NO_ROW;
+
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A hash index over a prefix of a table's rows. Its user decides when the prefix grows, so an index that is no longer
+ * probed costs nothing more.
+ *
+ * <p>A bucket holds the newest row of a key, and each row links to the previous row with that key. Invariant: the
+ * buckets are as if all rows had been inserted in order, also after a resize. The newest row can therefore be removed
+ * without moving another, although collisions are resolved by linear probing.
+ */
+public final class RowIndex {
+    /** Random per process, so that a pod cannot arrange colliding keys. No result depends on it. */
+    private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
+
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final RowTable table;
+    private final StateRegistry registry;
+    private final int[] keySlots;
+    private final int[] keyColumns;
+    /** A row index plus one; 0 in an empty bucket. */
+    private int[] buckets = new int[8];
+    /** Per row: the previous row with its key, plus one, and the number of such rows. Empty while keys are unique. */
+    private int[] links = {};
+
+    private int keyCount;
+    private int rowCount;
+
+    RowIndex(RowTable table, int[] keySlots, StateRegistry registry) {
+        this.table = table;
+        this.registry = registry;
+        this.keySlots = keySlots;
+        this.keyColumns = new int[keySlots.length];
+        Arrays.setAll(keyColumns, index -> table.getColumn(keySlots[index]));
+    }
+
+    /** Covers the table's first {@code targetRowCount} rows, and returns the number of rows that this added. */
+    public int extendTo(int targetRowCount) {
+        int previousRowCount = rowCount;
+        while (rowCount < targetRowCount) {
+            insertNextRow(findBucketOfStoredRow(rowCount));
+        }
+        return rowCount - previousRowCount;
+    }
+
+    /** Returns the newest covered row that agrees with {@code row} on the key slots, or {@code NO_ROW}. */
+    public int findMatch(int[] row) {
+        return buckets[findBucket(row)] - 1;
+    }
+
+    /** Returns the next older row with the key of row {@code rowIndex}, or {@code NO_ROW}. */
+    public int getNextMatch(int rowIndex) {
+        return 2 * rowIndex < links.length ? links[2 * rowIndex] - 1 : NO_ROW;
+    }
+
+    /** Returns, in constant time, the number of matches from {@code rowIndex} on; 0 for {@code NO_ROW}. */
+    public int countMatches(int rowIndex) {
+        if (rowIndex == NO_ROW) {
+            return 0;
+        }
+        return 2 * rowIndex < links.length ? links[2 * rowIndex + 1] + 1 : 1;
+    }
+
+    int internRow(int[] row) {
+        int bucket = findBucket(row);
+        if (buckets[bucket] != 0) {
+            return buckets[bucket] - 1;
+        }
+        int rowIndex = table.addRow(row);
+        insertNextRow(bucket);
+        return rowIndex;
+    }
+
+    void truncateTo(int targetRowCount) {
+        while (rowCount > targetRowCount) {
+            int previous = getNextMatch(--rowCount);
+            buckets[findBucketOfStoredRow(rowCount)] = previous + 1;
+            if (previous == NO_ROW) {
+                keyCount--;
+            } else {
+                links[2 * rowCount] = 0;
+                links[2 * rowCount + 1] = 0;
+            }
+        }
+    }
+
+    private void insertNextRow(int bucket) {
+        int previous = buckets[bucket] - 1;
+        int rowIndex = rowCount++;
+        buckets[bucket] = rowIndex + 1;
+        if (previous != NO_ROW) {
+            links = registry.ensureLength(links, 2 * rowCount);
+            links[2 * rowIndex] = previous + 1;
+            links[2 * rowIndex + 1] = countMatches(previous);
+        } else if (2 * ++keyCount > buckets.length) {
+            growBuckets();
+        }
+    }
+
+    private void growBuckets() {
+        registry.addRetainedBytes((long) buckets.length * Integer.BYTES);
+        buckets = new int[2 * buckets.length];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            buckets[findBucketOfStoredRow(rowIndex)] = rowIndex + 1;
+        }
+    }
+
+    private int findBucket(int[] row) {
+        long hash = HASH_SEED;
+        for (int slot : keySlots) {
+            hash = mixHash(hash, row[slot]);
+        }
+        int bucket = getFirstBucket(hash);
+        while (buckets[bucket] != 0 && !hasKey(buckets[bucket] - 1, row)) {
+            bucket = (bucket + 1) & (buckets.length - 1);
+        }
+        return bucket;
+    }
+
+    private int findBucketOfStoredRow(int rowIndex) {
+        long hash = HASH_SEED;
+        for (int column : keyColumns) {
+            hash = mixHash(hash, table.getCell(rowIndex, column));
+        }
+        int bucket = getFirstBucket(hash);
+        while (buckets[bucket] != 0 && !haveSameKey(buckets[bucket] - 1, rowIndex)) {
+            bucket = (bucket + 1) & (buckets.length - 1);
+        }
+        return bucket;
+    }
+
+    private boolean hasKey(int rowIndex, int[] row) {
+        for (int index = 0; index < keySlots.length; index++) {
+            if (table.getCell(rowIndex, keyColumns[index]) != row[keySlots[index]]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean haveSameKey(int firstRowIndex, int secondRowIndex) {
+        for (int column : keyColumns) {
+            if (table.getCell(firstRowIndex, column) != table.getCell(secondRowIndex, column)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int getFirstBucket(long hash) {
+        return (int) ((hash * HASH_MULTIPLIER) >>> 32) & (buckets.length - 1);
+    }
+
+    private static long mixHash(long hash, int term) {
+        long product = (hash ^ term) * HASH_MULTIPLIER;
+        return product ^ (product >>> 32);
+    }
+}

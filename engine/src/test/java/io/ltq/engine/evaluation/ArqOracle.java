@@ -1,0 +1,51 @@
+package io.ltq.engine.evaluation;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.query.Syntax;
+import org.apache.jena.sparql.algebra.Algebra;
+import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.graph.GraphFactory;
+
+/** Answers a query over given documents with ARQ's reference engine, which evaluates the algebra as it is defined. */
+final class ArqOracle {
+    private final Query query;
+    private final Op algebra;
+
+    ArqOracle(String sparql) {
+        query = QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
+        algebra = Algebra.compile(query);
+    }
+
+    List<List<Node>> computeRows(Map<String, List<Triple>> documents, Collection<String> urls) {
+        DatasetGraph dataset = DatasetGraphFactory.createGeneral();
+        for (String url : urls) {
+            Graph graph = GraphFactory.createDefaultGraph();
+            documents.get(url).forEach(graph::add);
+            documents.get(url).forEach(dataset.getDefaultGraph()::add);
+            dataset.addGraph(NodeFactory.createURI(url), graph);
+        }
+        List<List<Node>> rows = new ArrayList<>();
+        Algebra.execRef(algebra, dataset).forEachRemaining(binding -> rows.add(toRow(binding, query.getProjectVars())));
+        return rows;
+    }
+
+    static List<Node> toRow(Binding binding, List<Var> variables) {
+        return variables.stream()
+                .map(variable -> Objects.requireNonNullElse(binding.get(variable), EvaluationDriver.UNBOUND))
+                .toList();
+    }
+}
