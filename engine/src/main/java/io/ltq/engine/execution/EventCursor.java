@@ -1,0 +1,60 @@
+package io.ltq.engine.execution;
+
+import io.ltq.api.QueryEvent;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One reader's position in the event stream of a query. Confined to that reader's thread. */
+public final class EventCursor {
+    /** How often a reader should call {@link #requestProgress}. */
+    public static final long PROGRESS_INTERVAL_MILLIS = 250;
+
+    private final QueryHandle query;
+    private int nextOffset;
+    private boolean acceptedRead;
+    private boolean progressRequested;
+    private boolean exhausted;
+    private QueryEvent.@Nullable Preview lastPreview;
+
+    public EventCursor(QueryHandle query, int offset) {
+        this.query = query;
+        nextOffset = offset;
+    }
+
+    /** Adds a progress event to the stream, unless the query has ended. */
+    public void requestProgress() {
+        progressRequested = true;
+    }
+
+    /** Returns whether no event will follow: the terminal event was read, or the query was abandoned here. */
+    public boolean isExhausted() {
+        return exhausted;
+    }
+
+    /** Returns the next event, or null if none is available now. */
+    public @Nullable QueryEvent pollEvent() {
+        if (exhausted) {
+            return null;
+        }
+        if (!acceptedRead) {
+            acceptedRead = true;
+            return query.getAccepted();
+        }
+        // Read before the row count, which is final only once this event exists.
+        QueryEvent terminalEvent = query.getTerminalEvent();
+        if (progressRequested && terminalEvent == null) {
+            progressRequested = false;
+            return query.getProgress();
+        }
+        if (nextOffset < query.getRowCount()) {
+            return query.getRow(nextOffset++);
+        }
+        if (terminalEvent != null || query.isAbandoned()) {
+            exhausted = true;
+            return terminalEvent;
+        }
+        QueryEvent.Preview previousPreview = lastPreview;
+        lastPreview = query.getPreview();
+        return Objects.equals(lastPreview, previousPreview) ? null : lastPreview;
+    }
+}
