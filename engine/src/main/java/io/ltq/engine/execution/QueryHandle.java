@@ -4,6 +4,7 @@ import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +19,20 @@ public interface QueryHandle {
     /** Returns the request without its credential. */
     QueryRequest getRequest();
 
+    /** Returns whether the request had a {@code podCredential}, which a takeover needs again. */
+    boolean requiresPodCredential();
+
     QueryEvent.Accepted getAccepted();
+
+    /** Returns the wall-clock time of the terminal event or, before it, of the latest start or resume. */
+    long getUpdatedAtMillis();
 
     /** Returns the number of rows so far. It is final once {@link #getTerminalEvent} has returned an event. */
     int getRowCount();
 
     QueryEvent.Row getRow(int offset);
 
-    /** Returns the newest preview: the same instance until another replaces it. */
+    /** Returns the newest preview: the same instance until another replaces it, and null once the query has stopped. */
     QueryEvent.@Nullable Preview getPreview();
 
     QueryEvent.Progress getProgress();
@@ -51,6 +58,12 @@ public interface QueryHandle {
 
     /** Ends a running query as partial. */
     void cancelQuery();
+
+    /** Stops a running query here without a terminal event, so that another executor can resume it. */
+    void abandonQuery();
+
+    /** Returns a future that completes once the query has ended, failed or been abandoned here. */
+    CompletableFuture<Void> getStopFuture();
 
     /** Runs {@code listener}, on any thread, after new rows, a new preview, the end or abandonment. */
     void addListener(Runnable listener);

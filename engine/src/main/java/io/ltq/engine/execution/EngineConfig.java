@@ -1,0 +1,44 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.engine.traversal.LinkPriority;
+import java.time.Duration;
+
+/**
+ * The limits of one {@link QueryEngine}.
+ *
+ * @param maxQueryMemoryBytes a query that retains more ends with {@code memory_limit_exceeded}
+ * @param maxTotalMemoryBytes the heap for all running queries. It sets how many may go through a hub at once; if they
+ *     exceed it nonetheless, the largest end with {@code memory_limit_exceeded}
+ * @param maxQueryCpuTime a query that computes for longer ends with {@code cpu_limit_exceeded}
+ * @param documentIndexCacheBytes the heap for the indexes of large documents, which queries share
+ */
+public record EngineConfig(
+        long maxQueryMemoryBytes,
+        long maxTotalMemoryBytes,
+        Duration maxQueryCpuTime,
+        long documentIndexCacheBytes,
+        LinkPriority linkPriority) {
+    public static final EngineConfig DEFAULT = new EngineConfig(
+            256L << 20, Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(30), 256L << 20, LinkPriority.FAIR_SHARE);
+
+    /** About twice what a query retains after going through a hub of 200,000 links with the default budget. */
+    private static final long BYTES_PER_EXPANSION_PERMIT = 128L << 20;
+
+    public EngineConfig {
+        requirePositive("maxQueryMemoryBytes", maxQueryMemoryBytes);
+        requirePositive("maxTotalMemoryBytes", maxTotalMemoryBytes);
+        requirePositive("maxQueryCpuTime in milliseconds", maxQueryCpuTime.toMillis());
+        requirePositive("documentIndexCacheBytes", documentIndexCacheBytes);
+    }
+
+    int getExpansionPermitCount() {
+        return (int) Math.max(1, Math.min(maxTotalMemoryBytes / BYTES_PER_EXPANSION_PERMIT, Integer.MAX_VALUE));
+    }
+
+    private static void requirePositive(String name, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException(name + " must be positive, got " + value);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.engine.traversal.loading.LoaderResources;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+
+/** What the queries of one engine share. */
+record EngineServices(
+        EngineConfig config,
+        LoaderResources loaderResources,
+        EngineStatistics statistics,
+        Supplier<? extends ScheduledExecutorService> queryThreads) {
+    TimeSource getTimeSource() {
+        return loaderResources.timeSource();
+    }
+}

@@ -1,0 +1,47 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.Outcome;
+import io.ltq.engine.traversal.graph.DocumentTable;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * The size of a query after a slice.
+ *
+ * @param outcomeCounts the number of documents per {@link Outcome} ordinal
+ * @param pendingCount the documents without an outcome, as far as the budget allows them to be read
+ * @param workingBytes the estimated heap that is released when the query stops
+ */
+record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingBytes) {
+    static final ExecutionSnapshot EMPTY = ofCounts(Map.of());
+
+    static ExecutionSnapshot ofCounts(Map<Outcome, Integer> counts) {
+        int[] outcomeCounts =
+                Arrays.stream(Outcome.values()).mapToInt(outcome -> counts.getOrDefault(outcome, 0)).toArray();
+        return new ExecutionSnapshot(outcomeCounts, 0, 0);
+    }
+
+    static ExecutionSnapshot ofDocuments(DocumentTable documents, int maxDocuments, long workingBytes) {
+        int[] outcomeCounts = documents.getOutcomeCounts();
+        int settledCount = 0;
+        for (int count : outcomeCounts) {
+            settledCount += count;
+        }
+        int maxSettledCount = Math.min(documents.getSize(), maxDocuments + outcomeCounts[Outcome.SKIPPED.ordinal()]);
+        return new ExecutionSnapshot(outcomeCounts, maxSettledCount - settledCount, workingBytes);
+    }
+
+    int getCount(Outcome outcome) {
+        return outcomeCounts[outcome.ordinal()];
+    }
+
+    Map<Outcome, Integer> getCounts() {
+        Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
+        for (Outcome outcome : Outcome.values()) {
+            counts.put(outcome, getCount(outcome));
+        }
+        return counts;
+    }
+}

@@ -1,0 +1,58 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.QueryForm;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.engine.evaluation.QueryPlan;
+import io.ltq.engine.reachability.CompiledRule;
+import io.ltq.engine.reachability.RuleCompiler;
+import java.util.List;
+
+/** A validated request with its compiled plan and rule. Immutable; it may be started any number of times. */
+public final class PreparedQuery {
+    private final QueryRequest request;
+    private final QueryPlan plan;
+    private final CompiledRule rule;
+
+    PreparedQuery(QueryRequest request) {
+        this.request = request;
+        plan = QueryPlan.compile(request.query());
+        rule = RuleCompiler.compileRule(request, plan.getSyntax());
+    }
+
+    public QueryRequest getRequest() {
+        return request;
+    }
+
+    public QueryForm getForm() {
+        return plan.getForm();
+    }
+
+    public List<String> getVariables() {
+        return plan.getVariables();
+    }
+
+    /** Returns the seeds in effect, which may be the default ones. */
+    public List<String> getSeeds() {
+        return rule.seeds();
+    }
+
+    /** Returns the rule in effect, which may be the default one. */
+    public Reachability getReachability() {
+        return rule.reachability();
+    }
+
+    /** Describes the compiled rule, and which operators stream or wait. */
+    public String describePlan() {
+        return rule.describeRule() + "\nOperators:\n" + plan.describeOperators().indent(2);
+    }
+
+    QueryPlan getPlan() {
+        return plan;
+    }
+
+    CompiledRule getRule() {
+        return rule;
+    }
+}

@@ -1,0 +1,124 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.rdf.DocumentIndexCache;
+import io.ltq.engine.record.LoggedQuery;
+import io.ltq.engine.record.QueryHeader;
+import io.ltq.engine.record.RecordReader;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.QueryLog;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.engine.traversal.loading.ExpansionPermits;
+import io.ltq.engine.traversal.loading.LoaderResources;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts queries, and resumes them from their logs. It does no I/O and owns no thread. Thread-safe. */
+public final class QueryEngine {
+    private final EngineServices services;
+    private final Executor backgroundPool;
+
+    /**
+     * Creates an engine.
+     *
+     * @param queryThreads returns, once per query, the executor on which that query runs in short slices
+     * @param backgroundPool runs work too long for a slice: indexing large documents and decoding logs
+     */
+    public QueryEngine(
+            EngineConfig config,
+            DocumentFetcher fetcher,
+            TimeSource timeSource,
+            Supplier<? extends ScheduledExecutorService> queryThreads,
+            Executor backgroundPool) {
+        this.backgroundPool = backgroundPool;
+        LoaderResources loaderResources = new LoaderResources(
+                fetcher,
+                new DocumentIndexCache(config.documentIndexCacheBytes(), backgroundPool),
+                new ExpansionPermits(config.getExpansionPermitCount()),
+                timeSource);
+        services = new EngineServices(config, loaderResources, new EngineStatistics(), queryThreads);
+    }
+
+    /** Returns a read-only view of a log. It is abandoned unless the records include the query's end. */
+    public static QueryHandle readQuery(List<byte[]> records) {
+        return QueryState.ofStoppedQuery(RecordReader.readRecords(records));
+    }
+
+    /**
+     * Compiles {@code request} on the calling thread.
+     *
+     * @throws LtqException if the request is invalid, unsupported or too large
+     */
+    public PreparedQuery prepareQuery(QueryRequest request) {
+        return new PreparedQuery(request);
+    }
+
+    /**
+     * Starts a query. The future completes once the request is durable, or fails with {@code unavailable}. The engine
+     * closes {@code log} when the query stops.
+     */
+    public CompletableFuture<QueryHandle> startQuery(PreparedQuery query, String id, Caller caller, QueryLog log) {
+        QueryHeader header = new QueryHeader(
+                caller.user(),
+                query.getRequest(),
+                query.getRequest().podCredential() != null,
+                new QueryEvent.Accepted(
+                        id, query.getForm(), query.getVariables(), query.getSeeds(), query.getReachability()),
+                services.getTimeSource().getEpochMillis(),
+                query.describePlan());
+        return new QueryRunner(services, query, LoggedQuery.ofHeader(header), caller, log).startNewQuery();
+    }
+
+    /**
+     * Takes over a query, as {@link #startQuery} starts one. Its timeout starts again, because the traversal that was
+     * not pinned has to be repeated. If the query has ended, the result is its read-only view.
+     *
+     * @param records the records of all earlier executors, none of which can append any more
+     */
+    public CompletableFuture<QueryHandle> resumeQuery(List<byte[]> records, Caller caller, QueryLog log) {
+        return takeOverQuery(records, caller, log);
+    }
+
+    /** Takes over a query and cancels it without a request, so that it ends over its pinned documents. */
+    public CompletableFuture<QueryHandle> cancelInterruptedQuery(List<byte[]> records, QueryLog log) {
+        return takeOverQuery(records, null, log);
+    }
+
+    public EngineStatistics getStatistics() {
+        return services.statistics();
+    }
+
+    /** Resumes a query for {@code caller}, or cancels it if that is null. */
+    private CompletableFuture<QueryHandle> takeOverQuery(List<byte[]> records, @Nullable Caller caller, QueryLog log) {
+        return CompletableFuture.completedFuture(records).thenComposeAsync(unused -> {
+            try {
+                return continueQuery(RecordReader.readRecords(records), caller, log);
+            } catch (RuntimeException e) {
+                log.close();
+                throw e;
+            }
+        }, backgroundPool);
+    }
+
+    private CompletableFuture<QueryHandle> continueQuery(LoggedQuery logged, @Nullable Caller caller, QueryLog log) {
+        if (caller != null && !Objects.equals(caller.user(), logged.header().user())) {
+            throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
+        }
+        if (logged.ending() != null) {
+            log.close();
+            return CompletableFuture.completedFuture(QueryState.ofStoppedQuery(logged));
+        }
+        PreparedQuery query = prepareQuery(logged.header().request());
+        return new QueryRunner(services, query, logged, Objects.requireNonNullElse(caller, Caller.ANONYMOUS), log)
+                .resumeQuery(caller == null);
+    }
+}

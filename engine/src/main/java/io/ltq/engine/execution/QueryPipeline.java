@@ -1,0 +1,219 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.Completeness;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.Reason;
+import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.record.LoggedQuery;
+import io.ltq.engine.record.ManifestWriter;
+import io.ltq.engine.record.QueryEnding;
+import io.ltq.engine.traversal.Traversal;
+import io.ltq.engine.traversal.TraversalPlan;
+import io.ltq.engine.traversal.graph.DocumentTable;
+
+/**
+ * Moves one query's data from traversal through evaluation to the log, in bounded rounds. It holds all of the query's
+ * working memory. Confined to the query's thread.
+ */
+final class QueryPipeline {
+    private static final int STEPS_PER_ROUND = 2048;
+    private static final int REQUESTS_PER_BATCH = 1024;
+
+    private enum Phase {
+        /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
+        RESTORING,
+        /** Documents are requested and read, and rows stream. */
+        TRAVERSING,
+        /** Fetching has stopped; the documents read are still being processed, and rows still stream. */
+        DRAINING,
+        /** The document set is closed. Rows wait for the record that also holds the manifest. */
+        CLOSING,
+        /** The manifest is encoded. */
+        FINISHED
+    }
+
+    private final QueryContext context;
+    private final QueryTimings timings;
+    private final TermDictionary dictionary;
+    private final Evaluator evaluator;
+    private final Traversal traversal;
+    private final PreviewPublisher previews;
+    private final ManifestWriter manifest;
+    private Phase phase = Phase.RESTORING;
+    private boolean hasEvaluatorWork = true;
+    private boolean hasFoundRow;
+    private long baseDeadlineNanos;
+    private long engineDelayNanos;
+
+    QueryPipeline(EngineServices services, QueryContext context, LoggedQuery logged) {
+        this.context = context;
+        timings = context.timings();
+        dictionary = logged.dictionary();
+        PreparedQuery query = context.query();
+        evaluator = query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
+        logged.rows().forEach(row -> evaluator.restoreRow(row.terms(), row.sortKey()));
+        TraversalPlan plan = new TraversalPlan(
+                query.getRule(),
+                query.getRequest().maxDocuments(),
+                services.config().linkPriority(),
+                context.createFetchContext());
+        SliceScheduler scheduler = context.scheduler();
+        traversal = new Traversal(
+                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), scheduler::wakeUp);
+        previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
+        manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
+    }
+
+    /** Does a bounded amount of computation, and returns whether more remains. */
+    boolean runRound() {
+        if (traversal.hasWork()) {
+            traversal.runSteps(STEPS_PER_ROUND);
+            timings.finishActivity(QueryTimings.Activity.TRAVERSAL);
+            hasEvaluatorWork = true;
+            previews.markStale();
+        }
+        if (hasEvaluatorWork) {
+            runEvaluator();
+        }
+        if (phase == Phase.CLOSING && !hasEvaluatorWork) {
+            phase = manifest.writeEntries(STEPS_PER_ROUND) ? Phase.CLOSING : Phase.FINISHED;
+            timings.finishActivity(QueryTimings.Activity.LOGGING);
+        }
+        return hasWork();
+    }
+
+    /** Sends the requests and rows of the preceding rounds as batches, and returns whether another slice has work. */
+    boolean finishSlice(boolean isCancelled) {
+        if (phase == Phase.RESTORING && !hasWork()) {
+            startTraversal();
+        }
+        boolean hasUnsentRequests = phase == Phase.TRAVERSING && controlTraversal(isCancelled);
+        if (phase == Phase.TRAVERSING && previews.updatePreview(!hasEvaluatorWork)) {
+            // Most previews are declined or small, and need no slice of their own.
+            runEvaluator();
+            previews.updatePreview(!hasEvaluatorWork);
+        }
+        if (phase == Phase.DRAINING && !hasWork()) {
+            phase = Phase.CLOSING;
+            evaluator.closeInput();
+            hasEvaluatorWork = true;
+        }
+        if (context.committer().getPendingBytes() > 0) {
+            commitRows();
+        }
+        return hasUnsentRequests || hasWork();
+    }
+
+    boolean isFinished() {
+        return phase == Phase.FINISHED;
+    }
+
+    ExecutionSnapshot takeSnapshot() {
+        long workingBytes = dictionary.getRetainedBytes()
+                + traversal.getRetainedBytes()
+                + evaluator.getRetainedBytes()
+                + context.committer().getPendingBytes();
+        return ExecutionSnapshot.ofDocuments(
+                traversal.getDocuments(), context.query().getRequest().maxDocuments(), workingBytes);
+    }
+
+    /** Builds the end event and hands over the manifest. Requires {@link #isFinished}. */
+    QueryEnding buildEnding(long nowMillis) {
+        DocumentTable documents = traversal.getDocuments();
+        ExecutionSnapshot snapshot = takeSnapshot();
+        boolean isComplete = snapshot.getCount(Outcome.FAILED) + snapshot.getCount(Outcome.SKIPPED) == 0;
+        QueryEvent.End end = new QueryEvent.End(
+                isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
+                context.state().getRows().getSize(),
+                snapshot.getCounts(),
+                documents.getReasonCounts(),
+                context.query().getSeeds().stream().filter(seed -> !documents.isSeedRead(seed)).toList(),
+                evaluator.listUnmatchedPatterns());
+        timings.recordMilestone("end");
+        String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
+                + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
+                + " steps, deadline extended by " + QueryTimings.formatMillis(engineDelayNanos) + "\n"
+                + timings.describeTimings();
+        return new QueryEnding(end, nowMillis, description, manifest.takeManifest());
+    }
+
+    void close() {
+        traversal.close();
+    }
+
+    private boolean hasWork() {
+        return hasEvaluatorWork || traversal.hasWork() || phase == Phase.CLOSING;
+    }
+
+    private void runEvaluator() {
+        hasEvaluatorWork = evaluator.runSlice(STEPS_PER_ROUND);
+        boolean isPreview = phase == Phase.TRAVERSING && previews.isComputing();
+        timings.finishActivity(isPreview ? QueryTimings.Activity.PREVIEWS : QueryTimings.Activity.EVALUATION);
+    }
+
+    private void commitRows() {
+        if (!hasFoundRow) {
+            hasFoundRow = true;
+            timings.recordMilestone("first row");
+        }
+        if (phase != Phase.CLOSING && phase != Phase.FINISHED) {
+            context.committer().commitRows(traversal);
+            timings.finishActivity(QueryTimings.Activity.LOGGING);
+        }
+    }
+
+    private void startTraversal() {
+        if (traversal.hasUnrestoredDocuments()) {
+            throw new IllegalStateException("the rule does not reach every document that the log has pinned");
+        }
+        phase = Phase.TRAVERSING;
+        baseDeadlineNanos = timings.getNowNanos() + context.getTimeoutNanos();
+    }
+
+    /** Stops fetching or sends a batch of requests. Returns whether more requests may be ready. */
+    private boolean controlTraversal(boolean isCancelled) {
+        if (evaluator.isSatisfied()) {
+            stopFetching(Reason.LIMIT_REACHED);
+        } else if (isCancelled) {
+            stopFetching(Reason.CANCELLED);
+        } else if (!isPastDeadline()) {
+            return sendRequests();
+        } else if (!traversal.hasWork()) {
+            // Responses that have arrived are read first: a busy thread must not cost the query a document.
+            stopFetching(Reason.DEADLINE);
+        }
+        return false;
+    }
+
+    private boolean sendRequests() {
+        int requestCount = traversal.sendRequests(REQUESTS_PER_BATCH);
+        if (requestCount > 0) {
+            timings.finishActivity(QueryTimings.Activity.REQUESTS);
+        }
+        if (traversal.hasOpenRequests() || traversal.hasWork()) {
+            context.scheduler().wakeUpAt(baseDeadlineNanos + engineDelayNanos);
+        } else {
+            // The rule is exhausted, or any document that remains is beyond the budget.
+            stopFetching(Reason.MAX_DOCUMENTS);
+        }
+        return requestCount == REQUESTS_PER_BATCH;
+    }
+
+    private boolean isPastDeadline() {
+        long overdueNanos = timings.getNowNanos() - baseDeadlineNanos;
+        if (overdueNanos >= engineDelayNanos) {
+            engineDelayNanos = traversal.getEngineDelayNanos();
+        }
+        return overdueNanos >= engineDelayNanos;
+    }
+
+    private void stopFetching(Reason reason) {
+        engineDelayNanos = traversal.getEngineDelayNanos();
+        traversal.stopFetching(reason);
+        timings.recordMilestone("fetching stopped");
+        phase = Phase.DRAINING;
+    }
+}

@@ -1,0 +1,237 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.record.LoggedQuery;
+import io.ltq.engine.record.ManifestReader;
+import io.ltq.engine.record.QueryEnding;
+import io.ltq.engine.record.QueryHeader;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What readers see of one query. The query's thread publishes, and any thread reads. Once the query has stopped, this
+ * object refers to nothing but its header, rows and encoded manifest.
+ */
+final class QueryState implements QueryHandle {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryState.class);
+    private static final int FIXED_BYTES = 1024;
+
+    /** The commands that a running query accepts from any thread. */
+    interface Control {
+        void requestCancel();
+
+        void requestAbandonment();
+    }
+
+    private final QueryHeader header;
+    private final RowTable rows;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
+    private volatile @Nullable Control control;
+    private volatile long startedAtMillis;
+    private volatile int durableRowCount;
+    private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
+    private volatile QueryEvent.@Nullable Preview preview;
+    private volatile @Nullable QueryEnding ending;
+    private volatile boolean isAbandoned;
+    private volatile int @Nullable [] finalOrder;
+
+    QueryState(LoggedQuery logged) {
+        header = logged.header();
+        rows = new RowTable(header.accepted().variables());
+        logged.rows().forEach(row -> rows.addRow(row.rank(), row.terms(), logged.dictionary()));
+        durableRowCount = rows.getSize();
+        startedAtMillis = logged.resumedAtMillis();
+    }
+
+    static QueryState ofStoppedQuery(LoggedQuery logged) {
+        QueryState state = new QueryState(logged);
+        state.publishStop(logged.ending());
+        return state;
+    }
+
+    /** Returns all rows, including those that are not durable and thus not visible yet. */
+    RowTable getRows() {
+        return rows;
+    }
+
+    void publishStart(Control newControl, long nowMillis) {
+        control = newControl;
+        startedAtMillis = nowMillis;
+    }
+
+    void publishRowCount(int rowCount) {
+        if (rowCount > durableRowCount) {
+            durableRowCount = rowCount;
+            notifyListeners();
+        }
+    }
+
+    void publishPreview(QueryEvent.Preview newPreview) {
+        preview = newPreview;
+        notifyListeners();
+    }
+
+    void publishSnapshot(ExecutionSnapshot newSnapshot) {
+        snapshot = newSnapshot;
+    }
+
+    /** Publishes the durable {@code newEnding} or, if that is null, abandonment. */
+    void publishStop(@Nullable QueryEnding newEnding) {
+        control = null;
+        preview = null;
+        snapshot = ExecutionSnapshot.ofCounts(
+                newEnding != null && newEnding.event() instanceof QueryEvent.End end ? end.counts() : snapshot.getCounts());
+        ending = newEnding;
+        isAbandoned = newEnding == null;
+        notifyListeners();
+        stopFuture.complete(null);
+    }
+
+    @Override
+    public @Nullable String getUser() {
+        return header.user();
+    }
+
+    @Override
+    public QueryRequest getRequest() {
+        return header.request();
+    }
+
+    @Override
+    public boolean requiresPodCredential() {
+        return header.hasPodCredential();
+    }
+
+    @Override
+    public QueryEvent.Accepted getAccepted() {
+        return header.accepted();
+    }
+
+    @Override
+    public long getUpdatedAtMillis() {
+        QueryEnding current = ending;
+        return current == null ? startedAtMillis : current.endedAtMillis();
+    }
+
+    @Override
+    public int getRowCount() {
+        return durableRowCount;
+    }
+
+    @Override
+    public QueryEvent.Row getRow(int offset) {
+        return rows.getRow(Objects.checkIndex(offset, durableRowCount));
+    }
+
+    @Override
+    public QueryEvent.@Nullable Preview getPreview() {
+        return preview;
+    }
+
+    @Override
+    public QueryEvent.Progress getProgress() {
+        ExecutionSnapshot current = snapshot;
+        return new QueryEvent.Progress(current.getCount(Outcome.READ), current.pendingCount(), current.getCounts());
+    }
+
+    @Override
+    public @Nullable QueryEvent getTerminalEvent() {
+        QueryEnding current = ending;
+        return current == null ? null : current.event();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return isAbandoned;
+    }
+
+    @Override
+    public int[] getOffsetsInFinalOrder() {
+        requireEnd();
+        int[] offsets = finalOrder;
+        if (offsets == null) {
+            offsets = rows.sortOffsets();
+            finalOrder = offsets;
+        }
+        return offsets.clone();
+    }
+
+    @Override
+    public Iterator<ManifestEntry> iterateManifest() {
+        return new ManifestReader(requireEnd().manifest());
+    }
+
+    @Override
+    public String getExplanation() {
+        QueryEnding current = ending;
+        return header.planDescription() + (current == null ? "" : current.executionDescription());
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        QueryEnding current = ending;
+        long headerBytes = (long) FIXED_BYTES + header.request().query().length() + header.planDescription().length();
+        int endingBytes = current == null ? 0 : current.manifest().length + current.executionDescription().length();
+        return headerBytes + rows.getRetainedBytes() + snapshot.workingBytes() + endingBytes;
+    }
+
+    @Override
+    public void cancelQuery() {
+        Optional.ofNullable(control).ifPresent(Control::requestCancel);
+    }
+
+    @Override
+    public void abandonQuery() {
+        Optional.ofNullable(control).ifPresent(Control::requestAbandonment);
+    }
+
+    @Override
+    public CompletableFuture<Void> getStopFuture() {
+        return stopFuture.copy();
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(Runnable listener) {
+        listeners.remove(listener);
+    }
+
+    private QueryEnding requireEnd() {
+        QueryEnding current = ending;
+        if (current == null) {
+            throw new LtqException(ErrorCode.NOT_FINISHED, "query " + header.accepted().id() + " has not ended");
+        }
+        if (current.event() instanceof QueryEvent.Failure failure) {
+            throw new LtqException(failure.code(), failure.detail());
+        }
+        return current;
+    }
+
+    private void notifyListeners() {
+        for (Runnable listener : listeners) {
+            try {
+                listener.run();
+            } catch (RuntimeException e) {
+                LOGGER.warn("A listener of query {} failed", header.accepted().id(), e);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.Outcome;
+import java.util.concurrent.TimeUnit;
+
+/** Adds one query's usage to the engine's statistics and enforces its limits. Confined to the query's thread. */
+final class ResourceAccount {
+    /** Slices are timed by the clock, so a longer one is taken to include a pause of the whole process. */
+    private static final long MAX_SLICE_CHARGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Queries below this size are left to admission control, and never ended for the engine's total. */
+    private static final long LARGE_QUERY_BYTES = 32L << 20;
+
+    private final EngineConfig config;
+    private final EngineStatistics statistics;
+    private ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
+    private long retainedBytes;
+    private long cpuNanos;
+
+    ResourceAccount(EngineConfig config, EngineStatistics statistics) {
+        this.config = config;
+        this.statistics = statistics;
+        statistics.runningQueryCount.incrementAndGet();
+    }
+
+    void recordSlice(long sliceNanos, ExecutionSnapshot newSnapshot, long newRetainedBytes) {
+        long chargedNanos = Math.min(sliceNanos, MAX_SLICE_CHARGE_NANOS);
+        cpuNanos += chargedNanos;
+        statistics.cpuNanos.add(chargedNanos);
+        statistics.documentsRead.add((long) newSnapshot.getCount(Outcome.READ) - snapshot.getCount(Outcome.READ));
+        statistics.documentsPending.add((long) newSnapshot.pendingCount() - snapshot.pendingCount());
+        statistics.retainedBytes.addAndGet(newRetainedBytes - retainedBytes);
+        snapshot = newSnapshot;
+        retainedBytes = newRetainedBytes;
+    }
+
+    /** Throws {@link LtqException} if the recorded usage exceeds a limit. */
+    void checkLimits() {
+        if (retainedBytes > config.maxQueryMemoryBytes()) {
+            throw new LtqException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "the query needs more than " + config.maxQueryMemoryBytes()
+                            + " bytes of memory; look for a cross product, or lower maxDocuments");
+        }
+        if (retainedBytes > LARGE_QUERY_BYTES && exceedsShareOfTotal()) {
+            throw new LtqException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "the node's queries need more than " + config.maxTotalMemoryBytes()
+                            + " bytes of memory, and this one, with " + retainedBytes + ", is among the largest");
+        }
+        if (cpuNanos > config.maxQueryCpuTime().toNanos()) {
+            throw new LtqException(
+                    ErrorCode.CPU_LIMIT_EXCEEDED,
+                    "the query needs more than " + config.maxQueryCpuTime().toMillis() + " ms of CPU time");
+        }
+    }
+
+    /** Removes the query's memory and pending documents from the statistics. No slice may be recorded afterwards. */
+    void releaseUsage() {
+        statistics.documentsPending.add(-snapshot.pendingCount());
+        statistics.retainedBytes.addAndGet(-retainedBytes);
+        snapshot = ExecutionSnapshot.EMPTY;
+        retainedBytes = 0;
+    }
+
+    void close() {
+        releaseUsage();
+        statistics.runningQueryCount.decrementAndGet();
+    }
+
+    private boolean exceedsShareOfTotal() {
+        long totalBytes = statistics.getRetainedBytes();
+        return totalBytes > config.maxTotalMemoryBytes()
+                && retainedBytes >= totalBytes / statistics.getRunningQueryCount();
+    }
+}

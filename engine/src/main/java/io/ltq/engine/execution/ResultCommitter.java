@@ -1,0 +1,127 @@
+package io.ltq.engine.execution;
+
+
+import io.ltq.api.QueryEvent;
+import io.ltq.engine.evaluation.RowSink;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.record.QueryEnding;
+import io.ltq.engine.record.RecordWriter;
+import io.ltq.engine.spi.QueryLog;
+import io.ltq.engine.traversal.Traversal;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Writes one query's log and publishes rows once they are durable. Confined to the query's thread.
+ *
+ * <p>Group commit without a timer: rows are appended at once if no append is outstanding, and otherwise together as
+ * soon as it completes. A row and the documents that it pins are in one record. Rows that share a record with the
+ * manifest pin nothing, because that query is never resumed.
+ */
+final class ResultCommitter implements RowSink {
+    /** An outstanding append, after which the log has {@code rowCount} rows. */
+    private record Append(CompletableFuture<Void> future, int rowCount) {}
+
+    private final QueryLog log;
+    private final QueryState state;
+    private final TermDictionary dictionary;
+    private final Runnable wakeUpAction;
+    private final Queue<Append> appends = new ArrayDeque<>();
+    private final BitSet supportingDocuments = new BitSet();
+    private final IntArrayList unpinnedDocuments = new IntArrayList();
+    private RecordWriter writer;
+    private boolean hasDurableRecord;
+    private boolean hasFailed;
+
+    /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append completes. */
+    ResultCommitter(QueryLog log, QueryState state, TermDictionary dictionary, Runnable wakeUpAction) {
+        this.log = log;
+        this.state = state;
+        this.dictionary = dictionary;
+        this.wakeUpAction = wakeUpAction;
+        writer = new RecordWriter(dictionary);
+    }
+
+    @Override
+    public void acceptRow(int[] terms, int[] sortKey, int rank, IntList documentIndexes) {
+        state.getRows().addRow(rank, terms, dictionary);
+        writer.writeRow(rank, terms, sortKey);
+        for (int position = 0; position < documentIndexes.size(); position++) {
+            int documentIndex = documentIndexes.getInt(position);
+            if (!supportingDocuments.get(documentIndex)) {
+                supportingDocuments.set(documentIndex);
+                unpinnedDocuments.add(documentIndex);
+            }
+        }
+    }
+
+    /** Appends this executor's first record, whose item {@code itemWriter} writes. */
+    void commitFirstRecord(Consumer<RecordWriter> itemWriter) {
+        itemWriter.accept(writer);
+        appendRecord(0);
+    }
+
+    /** Appends the pending rows, unless an append is outstanding. They must not need a closed document set. */
+    void commitRows(Traversal traversal) {
+        if (writer.getPendingBytes() > 0 && appends.isEmpty()) {
+            unpinnedDocuments.forEach((int documentIndex) -> traversal.pinDocument(documentIndex, writer::writePin));
+            unpinnedDocuments.clear();
+            appendRecord(state.getRows().getSize());
+        }
+    }
+
+    /** Appends the last record. An end includes the pending rows; a failure discards them. */
+    void commitEnding(QueryEnding ending) {
+        boolean isFailure = ending.event() instanceof QueryEvent.Failure;
+        if (isFailure) {
+            writer = new RecordWriter(dictionary);
+        }
+        writer.writeEnding(ending);
+        appendRecord(isFailure ? 0 : state.getRows().getSize());
+    }
+
+    /** Publishes the rows of the appends that have succeeded. */
+    void publishDurableRows() {
+        while (!hasFailed && !appends.isEmpty() && appends.element().future().isDone()) {
+            Append append = appends.remove();
+            hasFailed = append.future().isCompletedExceptionally();
+            if (!hasFailed) {
+                hasDurableRecord = true;
+                state.publishRowCount(append.rowCount());
+            }
+        }
+    }
+
+    boolean hasDurableRecord() {
+        return hasDurableRecord;
+    }
+
+    boolean hasOutstandingAppends() {
+        return !appends.isEmpty();
+    }
+
+    /** Returns whether an append has failed, which means that this executor has lost the query. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    int getPendingBytes() {
+        return writer.getPendingBytes();
+    }
+
+    private void appendRecord(int rowCount) {
+        CompletableFuture<Void> future;
+        try {
+            future = log.appendRecord(writer.takeRecord());
+        } catch (RuntimeException e) {
+            future = CompletableFuture.failedFuture(e);
+        }
+        appends.add(new Append(future, rowCount));
+        future.whenComplete((result, exception) -> wakeUpAction.run());
+    }
+}

@@ -1,0 +1,88 @@
+package io.ltq.engine.execution;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.api.QueryEvent;
+import io.ltq.api.RdfTerm;
+import io.ltq.engine.rdf.TermDictionary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows of one query, with a dictionary of their own so that they outlive the query's. Thread-safe. */
+final class RowTable {
+    private final List<String> variables;
+    private final TermDictionary dictionary = new TermDictionary();
+    /** One term id per variable for each row. */
+    private final IntArrayList terms = new IntArrayList();
+
+    private final IntArrayList ranks = new IntArrayList();
+
+    RowTable(List<String> variables) {
+        this.variables = variables;
+    }
+
+    synchronized void addRow(int rank, int[] sourceTerms, TermDictionary source) {
+        for (int term : sourceTerms) {
+            terms.add(
+                    term == NONE
+                            ? NONE
+                            : dictionary.internEncoded(
+                                    source.getArray(term), source.getOffset(term), source.getLength(term)));
+        }
+        ranks.add(rank);
+    }
+
+    synchronized int getSize() {
+        return ranks.size();
+    }
+
+    synchronized QueryEvent.Row getRow(int offset) {
+        Map<String, RdfTerm> bindings =
+                decodeBindings(variables, terms.elements(), offset * variables.size(), dictionary);
+        return new QueryEvent.Row(offset, ranks.getInt(offset), bindings);
+    }
+
+    /**
+     * Returns the offsets in the order that inserting each row at its rank produces, in O(n log n). In reverse offset
+     * order, a row takes the rank-th position that no later row has taken; a Fenwick tree counts the free positions.
+     */
+    synchronized int[] sortOffsets() {
+        int rowCount = ranks.size();
+        int[] offsets = new int[rowCount];
+        int[] freeCounts = new int[rowCount + 1];
+        Arrays.setAll(freeCounts, Integer::lowestOneBit);
+        for (int offset = rowCount - 1; offset >= 0; offset--) {
+            int position = 0;
+            int remainingRank = ranks.getInt(offset);
+            for (int width = Integer.highestOneBit(rowCount); width > 0; width >>= 1) {
+                int node = position + width;
+                if (node <= rowCount && freeCounts[node] <= remainingRank) {
+                    remainingRank -= freeCounts[node];
+                    position = node;
+                } else if (node <= rowCount) {
+                    freeCounts[node]--;
+                }
+            }
+            offsets[position] = offset;
+        }
+        return offsets;
+    }
+
+    synchronized long getRetainedBytes() {
+        return dictionary.getRetainedBytes() + (long) Integer.BYTES * (terms.elements().length + ranks.elements().length);
+    }
+
+    /** Decodes the row whose term ids start at index {@code start} of {@code terms}. */
+    static Map<String, RdfTerm> decodeBindings(List<String> variables, int[] terms, int start, TermDictionary dictionary) {
+        Map<String, RdfTerm> bindings = new LinkedHashMap<>();
+        for (int column = 0; column < variables.size(); column++) {
+            if (terms[start + column] != NONE) {
+                bindings.put(variables.get(column), dictionary.decodeTerm(terms[start + column]));
+            }
+        }
+        return bindings;
+    }
+}

@@ -1,0 +1,191 @@
+package io.ltq.engine.reachability;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.path.P_Alt;
+import org.apache.jena.sparql.path.P_Inverse;
+import org.apache.jena.sparql.path.P_NegPropSet;
+import org.apache.jena.sparql.path.P_OneOrMore1;
+import org.apache.jena.sparql.path.P_Path0;
+import org.apache.jena.sparql.path.P_Seq;
+import org.apache.jena.sparql.path.P_ZeroOrMore1;
+import org.apache.jena.sparql.path.P_ZeroOrOne;
+import org.apache.jena.sparql.path.Path;
+
+/** Builds a {@link PathAutomaton} by Thompson's construction, followed by the removal of epsilon transitions. */
+final class AutomatonBuilder {
+    private static final int MAX_TRANSITIONS = 16_384;
+
+    /** A step along one of {@code predicates} or, if {@code isNegated}, along any other predicate. */
+    private record Step(List<Node> predicates, boolean isNegated, boolean isInverse, int target) {}
+
+    private record State(List<Step> steps, IntList epsilonTargets) {}
+
+    private final List<State> states = new ArrayList<>();
+    private final List<PathAutomaton.Start> starts = new ArrayList<>();
+    private final Map<Node, Integer> predicateIndexes =
+            new LinkedHashMap<>(Map.of(Node.ANY, PathAutomaton.OTHER_PREDICATE));
+    private final Map<Integer, Set<Step>> closureStepsByState = new HashMap<>();
+
+    int addState() {
+        requireAtMost(states.size() + 1, PathAutomaton.MAX_STATES, "states");
+        states.add(new State(new ArrayList<>(), new IntArrayList()));
+        return states.size() - 1;
+    }
+
+    void addStart(String seed, int state) {
+        starts.add(new PathAutomaton.Start(seed, state));
+    }
+
+    /** Connects two states by one step along any predicate. */
+    void addWildcardStep(boolean isInverse, int source, int target) {
+        addStep(source, new Step(List.of(), true, isInverse, target));
+    }
+
+    /** Connects two states by {@code path}. It adds no transition into {@code source} or out of {@code target}. */
+    void addPath(Path path, boolean isInverse, int source, int target) {
+        if (path instanceof P_Path0 link) {
+            addStep(source, new Step(List.of(link.getNode()), false, link.isForward() == isInverse, target));
+        } else if (path instanceof P_NegPropSet negated) {
+            addNegatedStep(negated.getFwdNodes(), isInverse, source, target);
+            addNegatedStep(negated.getBwdNodes(), !isInverse, source, target);
+        } else if (path instanceof P_Inverse inverse) {
+            addPath(inverse.getSubPath(), !isInverse, source, target);
+        } else if (path instanceof P_Seq sequence) {
+            int middle = addState();
+            addPath(isInverse ? sequence.getRight() : sequence.getLeft(), isInverse, source, middle);
+            addPath(isInverse ? sequence.getLeft() : sequence.getRight(), isInverse, middle, target);
+        } else if (path instanceof P_Alt alternative) {
+            addPath(alternative.getLeft(), isInverse, source, target);
+            addPath(alternative.getRight(), isInverse, source, target);
+        } else if (path instanceof P_ZeroOrOne optional) {
+            addEpsilon(source, target);
+            addPath(optional.getSubPath(), isInverse, source, target);
+        } else if (path instanceof P_ZeroOrMore1 repetition) {
+            addEpsilon(source, target);
+            addRepetition(repetition.getSubPath(), isInverse, source, target);
+        } else if (path instanceof P_OneOrMore1 repetition) {
+            addRepetition(repetition.getSubPath(), isInverse, source, target);
+        } else {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST, "reachability.path must be a SPARQL 1.1 property path, got " + path);
+        }
+    }
+
+    /**
+     * Builds the automaton from the states that a start reaches, merging those that have the same steps.
+     *
+     * @param fetchesLastTerms whether a term from which no step goes on is fetched
+     */
+    PathAutomaton buildAutomaton(boolean fetchesLastTerms) {
+        StateNumbering numbering = new StateNumbering();
+        List<PathAutomaton.Start> builtStarts = starts.stream()
+                .map(start -> new PathAutomaton.Start(start.seed(), numbering.numberState(start.state())))
+                .toList();
+        List<List<PathAutomaton.Transition>> transitionsByState = new ArrayList<>();
+        int transitionCount = 0;
+        while (transitionsByState.size() < numbering.stepsByNumber.size()) {
+            Set<PathAutomaton.Transition> transitions = new LinkedHashSet<>();
+            for (Step step : numbering.stepsByNumber.get(transitionsByState.size())) {
+                if (fetchesLastTerms || !getClosureSteps(step.target()).isEmpty()) {
+                    requireAtMost(++transitionCount, MAX_TRANSITIONS, "transitions");
+                    transitions.add(
+                            new PathAutomaton.Transition(toSymbols(step), numbering.numberState(step.target())));
+                }
+            }
+            transitionsByState.add(List.copyOf(transitions));
+        }
+        return new PathAutomaton(List.copyOf(predicateIndexes.keySet()), transitionsByState, builtStarts);
+    }
+
+    /** Assigns the numbers of the built automaton's states. */
+    private final class StateNumbering {
+        final List<Set<Step>> stepsByNumber = new ArrayList<>();
+        final Map<Set<Step>, Integer> numbersBySteps = new HashMap<>();
+
+        int numberState(int state) {
+            return numbersBySteps.computeIfAbsent(getClosureSteps(state), steps -> {
+                stepsByNumber.add(steps);
+                return stepsByNumber.size() - 1;
+            });
+        }
+    }
+
+    private void addRepetition(Path path, boolean isInverse, int source, int target) {
+        int loopStart = addState();
+        int loopEnd = addState();
+        addEpsilon(source, loopStart);
+        addPath(path, isInverse, loopStart, loopEnd);
+        addEpsilon(loopEnd, loopStart);
+        addEpsilon(loopEnd, target);
+    }
+
+    private void addNegatedStep(List<Node> excludedPredicates, boolean isInverse, int source, int target) {
+        if (!excludedPredicates.isEmpty()) {
+            addStep(source, new Step(excludedPredicates, true, isInverse, target));
+        }
+    }
+
+    private void addStep(int source, Step step) {
+        step.predicates().forEach(predicate -> predicateIndexes.putIfAbsent(predicate, predicateIndexes.size()));
+        requireAtMost(predicateIndexes.size() - 1, PathAutomaton.MAX_PREDICATES - 1, "predicates");
+        states.get(source).steps().add(step);
+    }
+
+    private void addEpsilon(int source, int target) {
+        states.get(source).epsilonTargets().add(target);
+    }
+
+    /** Returns the steps of the states in the epsilon closure of {@code state}. */
+    private Set<Step> getClosureSteps(int state) {
+        return closureStepsByState.computeIfAbsent(state, unused -> {
+            Set<Step> steps = new LinkedHashSet<>();
+            IntSet closure = new IntOpenHashSet();
+            IntArrayList stack = IntArrayList.of(state);
+            while (!stack.isEmpty()) {
+                int member = stack.popInt();
+                if (closure.add(member)) {
+                    steps.addAll(states.get(member).steps());
+                    stack.addAll(states.get(member).epsilonTargets());
+                }
+            }
+            return steps;
+        });
+    }
+
+    private BitSet toSymbols(Step step) {
+        BitSet symbols = new BitSet();
+        if (step.isNegated()) {
+            predicateIndexes.values().forEach(index -> symbols.set(PathAutomaton.toSymbol(index, step.isInverse())));
+        }
+        for (Node predicate : step.predicates()) {
+            int index = requireNonNull(predicateIndexes.get(predicate));
+            symbols.set(PathAutomaton.toSymbol(index, step.isInverse()), !step.isNegated());
+        }
+        return symbols;
+    }
+
+    private static void requireAtMost(int count, int limit, String unit) {
+        if (count > limit) {
+            throw new LtqException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the reachability rule compiles to more than " + limit + " " + unit
+                            + "; use rule \"path\" with a shorter path, or rule \"match\"");
+        }
+    }
+}

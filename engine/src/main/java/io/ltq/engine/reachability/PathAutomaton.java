@@ -1,0 +1,104 @@
+package io.ltq.engine.reachability;
+
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Node;
+
+/**
+ * The compiled form of the {@code path} and {@code query} rules: a nondeterministic automaton without epsilon
+ * transitions, whose input symbols are a predicate and a direction. Immutable.
+ *
+ * <p>Invariant: the document of a term is reachable in every state. A step that could only end in a term that is not
+ * fetched has no transition.
+ */
+public final class PathAutomaton implements LinkRule {
+    /** The index that stands for every predicate that the automaton does not name. */
+    public static final int OTHER_PREDICATE = 0;
+
+    /** The bound on the number of states. */
+    public static final int MAX_STATES = 4096;
+
+    /** The bound on predicate indexes, exclusive. */
+    public static final int MAX_PREDICATES = 1024;
+
+    /** A step to {@code targetState} on any of {@code symbols}, which must not be modified. */
+    public record Transition(BitSet symbols, int targetState) {}
+
+    /** A seed and one of the states in which the walk begins at it. */
+    public record Start(String seed, int state) {}
+
+    private final List<Node> predicates;
+    private final List<List<Transition>> transitionsByState;
+    private final List<Start> starts;
+
+    PathAutomaton(List<Node> predicates, List<List<Transition>> transitionsByState, List<Start> starts) {
+        this.predicates = List.copyOf(predicates);
+        this.transitionsByState = List.copyOf(transitionsByState);
+        this.starts = List.copyOf(starts);
+    }
+
+    /** Returns the symbol of a step from subject to object or, if {@code isInverse}, from object to subject. */
+    public static int toSymbol(int predicateIndex, boolean isInverse) {
+        return 2 * predicateIndex + (isInverse ? 1 : 0);
+    }
+
+    public static int getPredicateIndex(int symbol) {
+        return symbol / 2;
+    }
+
+    public static boolean isInverse(int symbol) {
+        return symbol % 2 == 1;
+    }
+
+    /** Returns the predicates by index, with {@code Node.ANY} at {@link #OTHER_PREDICATE}. */
+    public List<Node> getPredicates() {
+        return predicates;
+    }
+
+    public int getStateCount() {
+        return transitionsByState.size();
+    }
+
+    public List<Transition> getTransitions(int state) {
+        return transitionsByState.get(state);
+    }
+
+    public List<Start> getStarts() {
+        return starts;
+    }
+
+    @Override
+    public List<String> describeLinks() {
+        List<String> lines = new ArrayList<>();
+        starts.forEach(start -> lines.add("<" + start.seed() + "> starts in state " + start.state()));
+        for (int state = 0; state < getStateCount(); state++) {
+            for (Transition transition : getTransitions(state)) {
+                lines.add("state " + state + " -> " + transition.targetState() + " on "
+                        + describeSymbols(transition.symbols()));
+            }
+        }
+        return lines;
+    }
+
+    /** All symbols of a transition have one direction, and there is one symbol unless the step is a negated set. */
+    private String describeSymbols(BitSet symbols) {
+        int firstSymbol = symbols.nextSetBit(0);
+        boolean isInverse = isInverse(firstSymbol);
+        String direction = isInverse ? "^" : "";
+        if (getPredicateIndex(firstSymbol) != OTHER_PREDICATE) {
+            return direction + describePredicate(getPredicateIndex(firstSymbol));
+        }
+        return IntStream.range(1, predicates.size())
+                .filter(index -> !symbols.get(toSymbol(index, isInverse)))
+                .mapToObj(this::describePredicate)
+                .collect(Collectors.joining("|", direction + "!(", ")"));
+    }
+
+    private String describePredicate(int index) {
+        return "<" + predicates.get(index).getURI() + ">";
+    }
+}

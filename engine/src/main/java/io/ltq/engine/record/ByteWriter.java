@@ -1,0 +1,88 @@
+package io.ltq.engine.record;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.api.Json;
+import io.ltq.engine.rdf.TermDictionary;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+
+/** A growing buffer with the primitive encodings of the log format. {@link ByteReader} is its inverse. */
+final class ByteWriter {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] buffer = new byte[256];
+    private int size;
+
+    /** Returns the number of leading bytes that the encodings of two terms share; 0 if {@code baseTerm} is NONE. */
+    static int measureSharedPrefix(TermDictionary dictionary, int baseTerm, int term) {
+        if (baseTerm == NONE) {
+            return 0;
+        }
+        int baseOffset = dictionary.getOffset(baseTerm);
+        int offset = dictionary.getOffset(term);
+        int mismatchIndex = Arrays.mismatch(
+                dictionary.getArray(baseTerm), baseOffset, baseOffset + dictionary.getLength(baseTerm),
+                dictionary.getArray(term), offset, offset + dictionary.getLength(term));
+        return mismatchIndex < 0 ? dictionary.getLength(term) : mismatchIndex;
+    }
+
+    void writeUnsigned(long value) {
+        buffer = ByteArrays.grow(buffer, size + MAX_VARINT_BYTES, size);
+        long remaining = value;
+        for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+            buffer[size++] = (byte) (remaining | 0x80);
+        }
+        buffer[size++] = (byte) remaining;
+    }
+
+    /** Writes {@code value} in zigzag encoding, in which small magnitudes are short. */
+    void writeSigned(long value) {
+        writeUnsigned((value << 1) ^ (value >> 63));
+    }
+
+    void writeRawBytes(byte[] bytes, int offset, int length) {
+        buffer = ByteArrays.grow(buffer, size + length, size);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+    }
+
+    void writeBytes(byte[] bytes) {
+        writeUnsigned(bytes.length);
+        writeRawBytes(bytes, 0, bytes.length);
+    }
+
+    void writeString(String text) {
+        writeBytes(text.getBytes(UTF_8));
+    }
+
+    void writeJson(Object value) {
+        try {
+            writeBytes(Json.MAPPER.writeValueAsBytes(value));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot encode " + value.getClass().getName(), e);
+        }
+    }
+
+    /** Writes {@code term} without its first {@code sharedLength} bytes, which the reader takes from a base term. */
+    void writeFrontCoded(TermDictionary dictionary, int term, int sharedLength) {
+        int suffixLength = dictionary.getLength(term) - sharedLength;
+        writeUnsigned(sharedLength);
+        writeUnsigned(suffixLength);
+        writeRawBytes(dictionary.getArray(term), dictionary.getOffset(term) + sharedLength, suffixLength);
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    /** Returns the bytes written and empties the buffer. */
+    byte[] takeBytes() {
+        byte[] bytes = Arrays.copyOf(buffer, size);
+        size = 0;
+        return bytes;
+    }
+}

@@ -1,0 +1,66 @@
+package io.ltq.engine.record;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentTable;
+
+/**
+ * Encodes a manifest in discovery order, a bounded number of entries at a time. The same bytes are logged and retained.
+ *
+ * <p>An entry is a signed header, a front-coded URL and an outcome. The header holds two flags and, above them, the
+ * supplier's index minus the previous entry's supplier's index. Links of one document are mostly adjacent and near
+ * their supplier or each other, so an entry has about ten bytes beside its hash.
+ */
+public final class ManifestWriter {
+    /** Flag: the URL is front-coded against the supplier's URL rather than the previous entry's. */
+    static final int BASED_ON_SUPPLIER = 1;
+    /** Flag: later entries name this one as their supplier, so a reader must keep its URL. */
+    static final int IS_SUPPLIER = 2;
+
+    static final int FLAG_BITS = 2;
+    static final int NO_SUPPLIER = -1;
+
+    private final DocumentTable documents;
+    private final TermDictionary dictionary;
+    private final ByteWriter output = new ByteWriter();
+    private final OutcomeCodec outcomeCodec = new OutcomeCodec();
+    private int nextIndex;
+    private int previousUrlTerm = NONE;
+    private int previousSupplierIndex = NO_SUPPLIER;
+
+    public ManifestWriter(DocumentTable documents, TermDictionary dictionary) {
+        this.documents = documents;
+        this.dictionary = dictionary;
+    }
+
+    /** Encodes at most {@code maxCount} more documents, which must have outcomes, and returns whether any remain. */
+    public boolean writeEntries(int maxCount) {
+        for (int count = 0; count < maxCount && nextIndex < documents.getSize(); count++) {
+            writeEntry(documents.getDocument(nextIndex++));
+        }
+        return nextIndex < documents.getSize();
+    }
+
+    public byte[] takeManifest() {
+        return output.takeBytes();
+    }
+
+    private void writeEntry(Document document) {
+        Document supplier = document.getSupplier();
+        int supplierIndex = supplier == null ? NO_SUPPLIER : supplier.getIndex();
+        int urlTerm = document.getUrlTerm();
+        int sharedWithPrevious = ByteWriter.measureSharedPrefix(dictionary, previousUrlTerm, urlTerm);
+        int sharedWithSupplier =
+                ByteWriter.measureSharedPrefix(dictionary, supplier == null ? NONE : supplier.getUrlTerm(), urlTerm);
+        int flags = (sharedWithSupplier > sharedWithPrevious ? BASED_ON_SUPPLIER : 0)
+                | (document.isSupplier() ? IS_SUPPLIER : 0);
+        output.writeSigned(((long) (supplierIndex - previousSupplierIndex) << FLAG_BITS) | flags);
+        output.writeFrontCoded(dictionary, urlTerm, Math.max(sharedWithPrevious, sharedWithSupplier));
+        outcomeCodec.writeOutcome(requireNonNull(document.getOutcome()), output);
+        previousUrlTerm = urlTerm;
+        previousSupplierIndex = supplierIndex;
+    }
+}

@@ -1,0 +1,89 @@
+package io.ltq.engine.record;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.Access;
+import io.ltq.api.Outcome;
+import io.ltq.api.Reason;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
+import java.util.List;
+
+/** Encodes or decodes one sequence of document outcomes. Stateful: each fetch time is relative to the one before. */
+final class OutcomeCodec {
+    private static final int SHA256_BYTES = 32;
+
+    private static final int READ_ANONYMOUS = 0;
+    private static final int READ_CREDENTIALED = 1;
+    private static final int REDIRECTED = 2;
+    private static final int DENIED = 3;
+    private static final int ABSENT = 4;
+    private static final int NOT_RDF = 5;
+    private static final int FIRST_REASON = 6;
+
+    /** The reasons in the order of their tags, which must not depend on the enum's. New ones are appended. */
+    private static final List<Reason> REASONS = List.of(
+            Reason.TIMEOUT,
+            Reason.UNREACHABLE,
+            Reason.HTTP_ERROR,
+            Reason.PARSE_ERROR,
+            Reason.TOO_LARGE,
+            Reason.TOO_MANY_REDIRECTS,
+            Reason.CREDENTIAL_REJECTED,
+            Reason.MAX_DOCUMENTS,
+            Reason.DEADLINE,
+            Reason.POD_RATE_LIMIT,
+            Reason.POD_UNAVAILABLE,
+            Reason.LIMIT_REACHED,
+            Reason.CANCELLED,
+            Reason.BLOCKED_ADDRESS,
+            Reason.CREDENTIAL_WITHHELD);
+
+    private long previousFetchedAtMillis;
+
+    void writeOutcome(DocumentOutcome outcome, ByteWriter output) {
+        if (outcome instanceof DocumentOutcome.Read read) {
+            output.writeUnsigned(read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED);
+            output.writeSigned(read.fetchedAtMillis() - previousFetchedAtMillis);
+            output.writeRawBytes(read.sha256(), 0, SHA256_BYTES);
+            previousFetchedAtMillis = read.fetchedAtMillis();
+        } else if (outcome instanceof DocumentOutcome.Redirected redirect) {
+            output.writeUnsigned(REDIRECTED);
+            output.writeString(redirect.location());
+        } else {
+            writeUnread((DocumentOutcome.Unread) outcome, output);
+        }
+    }
+
+    DocumentOutcome readOutcome(ByteReader input) {
+        int tag = input.readUnsignedInt();
+        return switch (tag) {
+            case READ_ANONYMOUS, READ_CREDENTIALED -> {
+                previousFetchedAtMillis += input.readSigned();
+                Access access = tag == READ_ANONYMOUS ? Access.ANONYMOUS : Access.CREDENTIALED;
+                yield new DocumentOutcome.Read(input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis);
+            }
+            case REDIRECTED -> new DocumentOutcome.Redirected(input.readString());
+            case DENIED -> new DocumentOutcome.Unread(Outcome.DENIED, null, input.readUnsignedInt(), null);
+            case ABSENT -> new DocumentOutcome.Unread(Outcome.ABSENT, null, input.readUnsignedInt(), null);
+            case NOT_RDF -> new DocumentOutcome.Unread(Outcome.NOT_RDF, null, 0, input.readString());
+            default -> {
+                Reason reason = REASONS.get(tag - FIRST_REASON);
+                yield new DocumentOutcome.Unread(reason.getOutcome(), reason, input.readUnsignedInt(), null);
+            }
+        };
+    }
+
+    private static void writeUnread(DocumentOutcome.Unread outcome, ByteWriter output) {
+        if (outcome.kind() == Outcome.NOT_RDF) {
+            output.writeUnsigned(NOT_RDF);
+            output.writeString(requireNonNull(outcome.contentType()));
+            return;
+        }
+        if (outcome.reason() != null) {
+            output.writeUnsigned((long) FIRST_REASON + REASONS.indexOf(outcome.reason()));
+        } else {
+            output.writeUnsigned(outcome.kind() == Outcome.DENIED ? DENIED : ABSENT);
+        }
+        output.writeUnsigned(outcome.httpStatus());
+    }
+}

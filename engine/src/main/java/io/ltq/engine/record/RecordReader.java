@@ -1,0 +1,102 @@
+package io.ltq.engine.record;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryEvent;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.traversal.graph.PinnedDocument;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the records that the successive executors of one query wrote with {@link RecordWriter}. */
+public final class RecordReader {
+    private final TermDictionary dictionary = new TermDictionary();
+    private final Int2IntOpenHashMap termsByLoggedId = new Int2IntOpenHashMap();
+    private final List<LoggedQuery.Row> rows = new ArrayList<>();
+    private final List<PinnedDocument> pinnedDocuments = new ArrayList<>();
+    private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
+    private @Nullable QueryHeader header;
+    private @Nullable QueryEnding ending;
+    private long resumedAtMillis;
+
+    private RecordReader() {}
+
+    /**
+     * Decodes a log or a prefix of it.
+     *
+     * @throws LtqException {@code query_not_found} if there is no record, {@code unavailable} if a record has another
+     *     format version, which another node may be able to read
+     */
+    public static LoggedQuery readRecords(List<byte[]> records) {
+        RecordReader reader = new RecordReader();
+        records.forEach(record -> reader.readRecord(new ByteReader(record)));
+        return reader.buildQuery();
+    }
+
+    private LoggedQuery buildQuery() {
+        if (header == null) {
+            throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
+        }
+        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, resumedAtMillis, ending);
+    }
+
+    private void readRecord(ByteReader input) {
+        int version = input.readUnsignedInt();
+        if (version != RecordFormat.VERSION) {
+            throw new LtqException(
+                    ErrorCode.UNAVAILABLE,
+                    "the query's log has format version " + version + "; this node reads " + RecordFormat.VERSION);
+        }
+        OutcomeCodec outcomeCodec = new OutcomeCodec();
+        while (input.hasRemaining()) {
+            readItem(input, outcomeCodec);
+        }
+    }
+
+    private void readItem(ByteReader input, OutcomeCodec outcomeCodec) {
+        int tag = input.readUnsignedInt();
+        switch (tag) {
+            case RecordFormat.REQUEST -> {
+                header = input.readJson(QueryHeader.class);
+                resumedAtMillis = header.acceptedAtMillis();
+            }
+            case RecordFormat.RESUME -> resumedAtMillis = input.readSigned();
+            case RecordFormat.ROW ->
+                rows.add(new LoggedQuery.Row(input.readUnsignedInt(), readTerms(input), readTerms(input)));
+            case RecordFormat.PIN ->
+                pinnedDocuments.add(
+                        new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTerms(input)));
+            case RecordFormat.ENDING ->
+                ending = new QueryEnding(
+                        input.readJson(QueryEvent.class), input.readSigned(), input.readString(), input.readBytes());
+            default -> throw new IllegalArgumentException("unknown item tag " + tag + " in a log record");
+        }
+    }
+
+    private int[] readTerms(ByteReader input) {
+        int[] terms = new int[input.readUnsignedInt()];
+        for (int index = 0; index < terms.length; index++) {
+            terms[index] = readTerm(input);
+        }
+        return terms;
+    }
+
+    private int readTerm(ByteReader input) {
+        long reference = input.readUnsigned();
+        int loggedId = (int) (reference >>> 1);
+        if ((reference & 1) != 0) {
+            lastDefinedTerm = input.readFrontCoded(lastDefinedTerm);
+            termsByLoggedId.put(loggedId, dictionary.internEncoded(lastDefinedTerm, 0, lastDefinedTerm.length));
+        }
+        int term = termsByLoggedId.getOrDefault(loggedId, NONE);
+        if (term == NONE && loggedId != NONE) {
+            throw new IllegalArgumentException("a log record refers to the undefined term id " + loggedId);
+        }
+        return term;
+    }
+}

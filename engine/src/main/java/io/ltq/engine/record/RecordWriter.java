@@ -1,0 +1,91 @@
+package io.ltq.engine.record;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.traversal.graph.PinnedDocument;
+import java.util.BitSet;
+
+/**
+ * Encodes the records of one executor. Items accumulate until {@link #takeRecord}. Every record taken must be appended,
+ * in order, because later ones refer to the terms that it defines. Confined to the query's thread.
+ */
+public final class RecordWriter {
+    private final TermDictionary dictionary;
+    private final ByteWriter output = new ByteWriter();
+    private final BitSet definedTerms = new BitSet();
+    private OutcomeCodec outcomeCodec = new OutcomeCodec();
+    private int lastDefinedTerm = NONE;
+
+    public RecordWriter(TermDictionary dictionary) {
+        this.dictionary = dictionary;
+    }
+
+    public void writeRequest(QueryHeader header) {
+        startItem(RecordFormat.REQUEST);
+        output.writeJson(header);
+    }
+
+    public void writeResume(long resumedAtMillis) {
+        startItem(RecordFormat.RESUME);
+        output.writeSigned(resumedAtMillis);
+    }
+
+    public void writeRow(int rank, int[] terms, int[] sortKey) {
+        startItem(RecordFormat.ROW);
+        output.writeUnsigned(rank);
+        writeTerms(terms);
+        writeTerms(sortKey);
+    }
+
+    public void writePin(PinnedDocument document) {
+        startItem(RecordFormat.PIN);
+        writeTerm(document.urlTerm());
+        outcomeCodec.writeOutcome(document.outcome(), output);
+        writeTerms(document.triples());
+    }
+
+    public void writeEnding(QueryEnding ending) {
+        startItem(RecordFormat.ENDING);
+        output.writeJson(ending.event());
+        output.writeSigned(ending.endedAtMillis());
+        output.writeString(ending.executionDescription());
+        output.writeBytes(ending.manifest());
+    }
+
+    /** Returns the size of the record so far; 0 if it has no item. */
+    public int getPendingBytes() {
+        return output.getSize();
+    }
+
+    public byte[] takeRecord() {
+        outcomeCodec = new OutcomeCodec();
+        return output.takeBytes();
+    }
+
+    private void startItem(int tag) {
+        if (output.getSize() == 0) {
+            output.writeUnsigned(RecordFormat.VERSION);
+        }
+        output.writeUnsigned(tag);
+    }
+
+    private void writeTerms(int[] terms) {
+        output.writeUnsigned(terms.length);
+        for (int term : terms) {
+            writeTerm(term);
+        }
+    }
+
+    /** The lowest bit of a reference says whether a definition follows. */
+    private void writeTerm(int term) {
+        if (term == NONE || definedTerms.get(term)) {
+            output.writeUnsigned((long) term << 1);
+            return;
+        }
+        output.writeUnsigned(((long) term << 1) | 1);
+        output.writeFrontCoded(dictionary, term, ByteWriter.measureSharedPrefix(dictionary, lastDefinedTerm, term));
+        definedTerms.set(term);
+        lastDefinedTerm = term;
+    }
+}

@@ -1,0 +1,20 @@
+package io.ltq.engine.traversal;
+
+
+
+/** The order in which links are fetched. It decides what a query reads when its budget or deadline is reached. */
+public enum LinkPriority {
+    /**
+     * Discovery order, without a limit on open requests. It uses up a small budget in the fewest round trips. Off,
+     * because a hub then takes the whole budget; turn it on only to compare. See journal/link-priority.md.
+     */
+    FIFO,
+    /** Deepest link first, round-robin between the documents that supplied links, with a reserve against hubs. */
+    FAIR_SHARE,
+    /**
+     * As {@link #FAIR_SHARE}, but links next to documents that supported rows go first. Off, because which documents
+     * are read then depends on the data, and queries whose rows wait for the end give it no signal; turn it on where
+     * budgets are tight and rows cluster in few pods. See journal/link-priority.md.
+     */
+    RESULT_YIELD
+}

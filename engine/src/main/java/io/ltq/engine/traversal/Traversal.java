@@ -1,0 +1,226 @@
+package io.ltq.engine.traversal;
+
+
+import io.ltq.api.Reason;
+import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.evaluation.TripleSelector;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.traversal.frontier.Frontier;
+import io.ltq.engine.traversal.graph.Derivations;
+import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
+import io.ltq.engine.traversal.graph.DocumentTable;
+import io.ltq.engine.traversal.graph.LinkExtractor;
+import io.ltq.engine.traversal.graph.PinnedDocument;
+import io.ltq.engine.traversal.graph.TripleQueue;
+import io.ltq.engine.traversal.loading.DocumentLoader;
+import io.ltq.engine.traversal.loading.LoaderResources;
+import io.ltq.engine.traversal.loading.TripleProjection;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The traversal of one query: it requests the documents that the rule reaches and passes those read to the evaluator.
+ * Confined to the query's thread.
+ *
+ * <p>Invariant: whenever {@link #hasWork} is false, the document table is the closure of the rule over the documents
+ * read, and the evaluator has received exactly those documents. Stopping only ends the supply of responses, so the
+ * invariant also holds after a deadline, a cancel or a LIMIT.
+ */
+public final class Traversal {
+    private final Evaluator evaluator;
+    private final Frontier frontier;
+    private final DocumentTable documents;
+    private final LinkExtractor extractor;
+    private final DocumentLoader loader;
+    private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
+    private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
+    private final Queue<Document> restorableDocuments = new ArrayDeque<>();
+
+    /** The outcomes of the requested and the unrequested documents that had none at the stop. */
+    private record StopOutcomes(DocumentOutcome requested, DocumentOutcome unrequested) {}
+
+    private @Nullable StopOutcomes stopOutcomes;
+    private int nextSkipIndex;
+    private long totalStepCount;
+
+    /**
+     * Creates a traversal at its seeds.
+     *
+     * @param pinnedDocuments versions that replace a request when the rule reaches their URL
+     * @param wakeUpAction runs, on any thread, when a response makes {@link #hasWork} true
+     */
+    public Traversal(
+            TraversalPlan plan,
+            LoaderResources resources,
+            TermDictionary dictionary,
+            Evaluator evaluator,
+            List<PinnedDocument> pinnedDocuments,
+            Runnable wakeUpAction) {
+        this.evaluator = evaluator;
+        pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
+        frontier = plan.createFrontier();
+        documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
+        plan.rule().seeds().forEach(documents::addSeed);
+        extractor = LinkExtractor.create(plan.rule().links(), dictionary, documents);
+        Set<TripleSelector> selectors = new LinkedHashSet<>(evaluator.getSelectors());
+        selectors.addAll(extractor.getSelectors());
+        TripleProjection projection = new TripleProjection(dictionary, selectors);
+        loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, this::closeRequest);
+    }
+
+    /** Returns whether {@link #runSteps} has anything to do. Requests are sent only by {@link #sendRequests}. */
+    public boolean hasWork() {
+        return isProcessingDocument() || !restorableDocuments.isEmpty() || loader.hasWork() || hasDocumentsToSkip();
+    }
+
+    /** Does about {@code stepBudget} steps, a step being one triple or one transition. */
+    public void runSteps(int stepBudget) {
+        int stepCount = 0;
+        while (stepCount < stepBudget && hasWork()) {
+            if (!isProcessingDocument()) {
+                stepCount += settleNextDocument();
+            }
+            stepCount += extractor.runSteps(stepBudget) + unevaluatedTriples.drainTriples(stepBudget);
+        }
+        totalStepCount += stepCount;
+    }
+
+    /**
+     * Sends at most {@code maxCount} requests as one batch and returns their number. It sends none while a document's
+     * links are only partly extracted, because the frontier does not know yet whether that document is a hub.
+     */
+    public int sendRequests(int maxCount) {
+        int requestCount = 0;
+        for (; requestCount < maxCount && !extractor.hasWork(); requestCount++) {
+            Document document = frontier.openRequest();
+            if (document == null) {
+                break;
+            }
+            loader.requestDocument(document.getIndex(), document.getUrlTerm());
+        }
+        if (requestCount > 0) {
+            loader.flushRequests();
+        }
+        return requestCount;
+    }
+
+    public boolean hasOpenRequests() {
+        return frontier.getOpenCount() > 0;
+    }
+
+    /** Returns whether a pinned document has yet to be reached; a defect once there is no work. */
+    public boolean hasUnrestoredDocuments() {
+        return !pinnedByUrlTerm.isEmpty();
+    }
+
+    /** Withdraws the open requests. The following steps mark every document without an outcome as skipped. */
+    public void stopFetching(Reason reason) {
+        if (stopOutcomes == null) {
+            Reason unrequestedReason = frontier.isBudgetExhausted() ? Reason.MAX_DOCUMENTS : reason;
+            stopOutcomes =
+                    new StopOutcomes(DocumentOutcome.ofReason(reason), DocumentOutcome.ofReason(unrequestedReason));
+            loader.stopLoading();
+        }
+    }
+
+    /** Pins a document that supports a row, with its derivation. {@code sink} receives the newly pinned documents. */
+    public void pinDocument(int documentIndex, Consumer<PinnedDocument> sink) {
+        Document document = documents.getDocument(documentIndex);
+        frontier.recordYield(document);
+        Derivations.pinDerivation(document, sink);
+    }
+
+    public DocumentTable getDocuments() {
+        return documents;
+    }
+
+    /** Returns the time by which the deadline is extended. Requires that fetching has not been stopped. */
+    public long getEngineDelayNanos() {
+        return loader.getEngineDelayNanos();
+    }
+
+    public long getStepCount() {
+        return totalStepCount;
+    }
+
+    public long getRetainedBytes() {
+        return documents.getRetainedBytes() + extractor.getRetainedBytes() + loader.getRetainedBytes();
+    }
+
+    /** Releases the fetch session and the expansion permit. */
+    public void close() {
+        stopFetching(Reason.CANCELLED);
+        loader.releasePermit();
+    }
+
+    private boolean isProcessingDocument() {
+        return extractor.hasWork() || !unevaluatedTriples.isEmpty();
+    }
+
+    private boolean hasDocumentsToSkip() {
+        return stopOutcomes != null && nextSkipIndex < documents.getSize();
+    }
+
+    private int settleNextDocument() {
+        if (!restorableDocuments.isEmpty()) {
+            restoreDocument(restorableDocuments.remove());
+        } else if (stopOutcomes != null) {
+            skipDocument(documents.getDocument(nextSkipIndex++), stopOutcomes);
+        } else {
+            return loader.runTask();
+        }
+        return 1;
+    }
+
+    private void enqueueDocument(Document document) {
+        if (pinnedByUrlTerm.containsKey(document.getUrlTerm())) {
+            restorableDocuments.add(document);
+        } else {
+            frontier.addDocument(document);
+        }
+    }
+
+    private void restoreDocument(Document document) {
+        PinnedDocument pinned = pinnedByUrlTerm.remove(document.getUrlTerm());
+        frontier.chargeRestoredDocument();
+        Derivations.markRestored(document);
+        settleDocument(document, pinned.outcome(), pinned.triples());
+    }
+
+    private void skipDocument(Document document, StopOutcomes outcomes) {
+        if (document.getOutcome() == null) {
+            DocumentOutcome outcome =
+                    loader.isRequested(document.getIndex()) ? outcomes.requested() : outcomes.unrequested();
+            documents.settleDocument(document, outcome, IntArrays.EMPTY_ARRAY);
+        }
+    }
+
+    private void closeRequest(int documentIndex, DocumentOutcome outcome, int[] triples) {
+        Document document = documents.getDocument(documentIndex);
+        frontier.closeRequest(document, outcome.kind());
+        settleDocument(document, outcome, triples);
+    }
+
+    private void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
+        documents.settleDocument(document, outcome, triples);
+        extractor.onDocumentSettled(document);
+        if (outcome instanceof DocumentOutcome.Read) {
+            evaluator.addDocument(document.getIndex(), document.getUrlTerm());
+            unevaluatedTriples.addDocument(document);
+        }
+    }
+
+    private void evaluateTriple(Document document, int offset) {
+        int[] triples = document.getTriples();
+        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
+    }
+}

@@ -1,0 +1,17 @@
+package io.ltq.engine.traversal;
+
+
+import io.ltq.engine.reachability.CompiledRule;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.traversal.frontier.FairShareFrontier;
+import io.ltq.engine.traversal.frontier.FifoFrontier;
+import io.ltq.engine.traversal.frontier.Frontier;
+
+/** What one query traverses, and on whose behalf. */
+public record TraversalPlan(CompiledRule rule, int maxDocuments, LinkPriority linkPriority, FetchContext fetchContext) {
+    Frontier createFrontier() {
+        return linkPriority == LinkPriority.FIFO
+                ? new FifoFrontier(maxDocuments)
+                : new FairShareFrontier(maxDocuments, linkPriority == LinkPriority.RESULT_YIELD);
+    }
+}

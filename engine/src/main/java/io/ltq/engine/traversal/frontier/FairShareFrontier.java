@@ -1,0 +1,182 @@
+package io.ltq.engine.traversal.frontier;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.Outcome;
+import io.ltq.engine.traversal.graph.Document;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the budget between the documents that supplied links.
+ *
+ * <p>Suppliers form a tree under the seeds. One whose subtree has more links than half the budget is a hub, so a hub's
+ * ancestors are hubs too, and so is a list that is split into pages. The tier of a link is the number of hubs above it.
+ * While there is no hub, all links are in tier 0 and are requested at once. From then on:
+ *
+ * <ul>
+ *   <li>lower tiers go first, and half the budget is reserved for them while they have open requests;
+ *   <li>a tier has a limited number of open requests, so that budget remains for the links that those will bring;
+ *   <li>within a tier the deepest suppliers go first, which finishes begun chains, and equals take turns.
+ * </ul>
+ */
+public final class FairShareFrontier extends Frontier {
+    /** Deeper suppliers become siblings at this depth, which bounds the cost of updating ancestors. */
+    private static final int MAX_DEPTH = 15;
+
+    private static final int MAX_HUB_THRESHOLD = 25_000;
+    private static final int WINDOWS_PER_BUDGET = 6;
+    private static final int MIN_WINDOW = 16;
+    private static final int MAX_WINDOW = 10_000;
+
+    private final int hubThreshold;
+    private final int reservedBudget;
+    private final int window;
+    private final boolean prefersYield;
+    private final SupplierNode root = new SupplierNode(null);
+    private final List<Tier> tiers = new ArrayList<>(List.of(new Tier()));
+    private SupplierNode[] nodesByDocumentIndex = new SupplierNode[0];
+    private int nextTurn;
+
+    /** Creates a frontier; with {@code prefersYield}, suppliers next to documents that supported rows go first. */
+    public FairShareFrontier(int maxDocuments, boolean prefersYield) {
+        super(maxDocuments);
+        this.prefersYield = prefersYield;
+        reservedBudget = maxDocuments / 2;
+        hubThreshold = Math.min(maxDocuments / 2, MAX_HUB_THRESHOLD);
+        window = Math.max(MIN_WINDOW, Math.min(maxDocuments / WINDOWS_PER_BUDGET, MAX_WINDOW));
+    }
+
+    @Override
+    public void addDocument(Document document) {
+        SupplierNode supplier = getNode(document.getSupplier());
+        for (SupplierNode node = supplier; node != null; node = node.parent) {
+            if (node.linkCount++ == hubThreshold) {
+                moveOpenRequestsToHubTier(node);
+            }
+        }
+        if (supplier.queuedLinks == null) {
+            supplier.queuedLinks = new ArrayDeque<>(4);
+            enqueueSupplier(supplier);
+        }
+        supplier.queuedLinks.add(document);
+    }
+
+    @Override
+    public void closeRequest(Document document, Outcome outcome) {
+        super.closeRequest(document, outcome);
+        addOpenCount(getNode(document.getSupplier()), -1);
+    }
+
+    @Override
+    public void recordYield(Document document) {
+        if (prefersYield) {
+            for (SupplierNode node = getNode(document.getSupplier()); node != null; node = node.parent) {
+                node.yieldCount++;
+            }
+        }
+    }
+
+    @Override
+    @Nullable Document pollDocument() {
+        for (int index = 0; index < tiers.size(); index++) {
+            Tier tier = tiers.get(index);
+            Document document = index == 0 || tier.openCount < window ? pollTier(tier) : null;
+            if (document != null || (tier.openCount > 0 && getRemainingBudget() <= reservedBudget)) {
+                return document;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Document pollTier(Tier tier) {
+        for (SupplierNode supplier = tier.suppliers.poll(); supplier != null; supplier = tier.suppliers.poll()) {
+            if (findTier(supplier) == tier) {
+                return removeLink(supplier);
+            }
+            // The supplier or an ancestor became a hub after the supplier was queued.
+            enqueueSupplier(supplier);
+        }
+        return null;
+    }
+
+    private Document removeLink(SupplierNode supplier) {
+        Queue<Document> links = requireNonNull(supplier.queuedLinks);
+        Document document = links.remove();
+        addOpenCount(supplier, 1);
+        if (links.isEmpty()) {
+            supplier.queuedLinks = null;
+        } else {
+            enqueueSupplier(supplier);
+        }
+        return document;
+    }
+
+    private void enqueueSupplier(SupplierNode supplier) {
+        supplier.turn = nextTurn++;
+        supplier.priority = supplier.depth + (prefersYield ? supplier.estimateYield() : 0);
+        findTier(supplier).suppliers.add(supplier);
+    }
+
+    private void addOpenCount(SupplierNode supplier, int delta) {
+        findTier(supplier).openCount += delta;
+        for (SupplierNode node = supplier; node != null; node = node.parent) {
+            node.openCount += delta;
+        }
+    }
+
+    private void moveOpenRequestsToHubTier(SupplierNode hub) {
+        while (tiers.size() <= hub.depth + 1) {
+            tiers.add(new Tier());
+        }
+        tiers.get(hub.depth).openCount -= hub.openCount;
+        tiers.get(hub.depth + 1).openCount += hub.openCount;
+    }
+
+    private Tier findTier(SupplierNode supplier) {
+        for (SupplierNode node = supplier; node != null; node = node.parent) {
+            if (node.linkCount > hubThreshold) {
+                return tiers.get(node.depth + 1);
+            }
+        }
+        return tiers.get(0);
+    }
+
+    /** Returns the node of {@code supplier}, creating the missing nodes of restored ancestors from the top down. */
+    private SupplierNode getNode(@Nullable Document supplier) {
+        SupplierNode node = findNode(supplier);
+        if (node != null) {
+            return node;
+        }
+        Deque<Document> missing = new ArrayDeque<>(1);
+        for (Document ancestor = supplier; node == null; node = findNode(ancestor)) {
+            missing.push(requireNonNull(ancestor));
+            ancestor = ancestor.getSupplier();
+        }
+        for (Document document : missing) {
+            node = new SupplierNode(node.depth < MAX_DEPTH ? node : node.parent);
+            nodesByDocumentIndex = ObjectArrays.grow(nodesByDocumentIndex, document.getIndex() + 1);
+            nodesByDocumentIndex[document.getIndex()] = node;
+        }
+        return node;
+    }
+
+    private @Nullable SupplierNode findNode(@Nullable Document supplier) {
+        if (supplier == null) {
+            return root;
+        }
+        return supplier.getIndex() < nodesByDocumentIndex.length ? nodesByDocumentIndex[supplier.getIndex()] : null;
+    }
+
+    /** The suppliers with queued links, and the number of open requests, below a given number of hubs. */
+    private static final class Tier {
+        final Queue<SupplierNode> suppliers = new PriorityQueue<>(SupplierNode::comparePriority);
+        int openCount;
+    }
+}

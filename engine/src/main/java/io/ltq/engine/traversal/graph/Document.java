@@ -1,0 +1,74 @@
+package io.ltq.engine.traversal.graph;
+
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.jspecify.annotations.Nullable;
+
+/** One reachable URL of a query. Its outcome is set once. Confined to the query's thread. */
+public final class Document {
+    private final int index;
+    private final int urlTerm;
+    private final @Nullable Document supplier;
+
+    /** The visit whose walk found this document; null for a seed, a redirect target and under a pattern rule. */
+    final @Nullable Visit discoveringVisit;
+
+    @Nullable DocumentOutcome outcome;
+    int[] triples = IntArrays.EMPTY_ARRAY;
+    @Nullable Document redirectTarget;
+    /** The length of the longest known redirect chain that ends here. */
+    byte incomingRedirectCount;
+
+    boolean isSupplier;
+    boolean isPinned;
+
+    /** The head of the list of visits that wait for this document's outcome. */
+    @Nullable Visit firstWaitingVisit;
+    /** See {@link EdgeIndex}; built on the first step in this document. */
+    long @Nullable [] edges;
+
+    Document(int index, int urlTerm, @Nullable Document supplier, @Nullable Visit discoveringVisit) {
+        this.index = index;
+        this.urlTerm = urlTerm;
+        this.supplier = supplier;
+        this.discoveringVisit = discoveringVisit;
+    }
+
+    /** Returns the index in discovery order, which is greater than the supplier's. */
+    public int getIndex() {
+        return index;
+    }
+
+    public int getUrlTerm() {
+        return urlTerm;
+    }
+
+    /** Returns the document that first linked or redirected to this one, or null for a seed's document. */
+    public @Nullable Document getSupplier() {
+        return supplier;
+    }
+
+    /** Returns whether this is the supplier of any document. */
+    public boolean isSupplier() {
+        return isSupplier;
+    }
+
+    /** Returns the outcome, or null while the document is queued or being loaded. */
+    public @Nullable DocumentOutcome getOutcome() {
+        return outcome;
+    }
+
+    /** Returns subject, predicate and object ids of the triples that matter to the query. */
+    public int[] getTriples() {
+        return triples;
+    }
+
+    /** Returns the end of the known redirect chain that starts here. */
+    Document followRedirects() {
+        Document document = this;
+        while (document.redirectTarget != null) {
+            document = document.redirectTarget;
+        }
+        return document;
+    }
+}

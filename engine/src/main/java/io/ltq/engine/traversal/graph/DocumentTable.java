@@ -1,0 +1,150 @@
+package io.ltq.engine.traversal.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.Outcome;
+import io.ltq.api.Reason;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.DocumentScope;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents that one query has reached, which become its manifest. Confined to the query's thread.
+ *
+ * <p>Invariants: there is one document per URL; the redirects form a forest of depth at most {@link #MAX_REDIRECTS}.
+ */
+public final class DocumentTable {
+    /** The length of the longest redirect chain that is followed. */
+    public static final int MAX_REDIRECTS = 10;
+
+    private static final int DOCUMENT_BYTES = 72;
+    private static final int READ_OUTCOME_BYTES = 96;
+
+    private final TermDictionary dictionary;
+    private final DocumentScope scope;
+    private final Consumer<Document> discoveryListener;
+    private final List<Document> documents = new ArrayList<>();
+    private final int[] outcomeCounts = new int[Outcome.values().length];
+    private final int[] reasonCounts = new int[Reason.values().length];
+    private Document[] documentsByUrlTerm = new Document[0];
+    private long contentBytes;
+
+    public DocumentTable(TermDictionary dictionary, DocumentScope scope, Consumer<Document> discoveryListener) {
+        this.dictionary = dictionary;
+        this.scope = scope;
+        this.discoveryListener = discoveryListener;
+    }
+
+    /** Adds the document of {@code seed}, whatever the scope, and returns it. */
+    public Document addSeed(String seed) {
+        return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, null);
+    }
+
+    /** Returns whether the document of {@code seed}, after redirects, was read. */
+    public boolean isSeedRead(String seed) {
+        return addSeed(seed).followRedirects().outcome instanceof DocumentOutcome.Read;
+    }
+
+    /** Makes the document of {@code term} reachable and returns it, or returns null if it has none in the scope. */
+    @Nullable Document addLink(int term, Document supplier, @Nullable Visit visit) {
+        byte[] bytes = dictionary.getArray(term);
+        int offset = dictionary.getOffset(term);
+        int termLength = dictionary.getLength(term);
+        int urlLength = DocumentScope.findUrlLength(bytes, offset, termLength);
+        if (urlLength == 0) {
+            return null;
+        }
+        if (!scope.containsUrl(bytes, offset, urlLength)) {
+            Document seedDocument = findDocument(dictionary.findEncoded(bytes, offset, urlLength));
+            return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
+        }
+        int urlTerm = urlLength == termLength ? term : dictionary.internEncoded(bytes, offset, urlLength);
+        return addDocument(urlTerm, supplier, visit);
+    }
+
+    /** Sets the outcome of {@code document}. A redirect that closes a loop or makes a chain too long is a failure. */
+    public void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
+        if (outcome instanceof DocumentOutcome.Redirected redirect && !addRedirect(document, redirect.location())) {
+            settleDocument(document, DocumentOutcome.ofReason(Reason.TOO_MANY_REDIRECTS), triples);
+            return;
+        }
+        document.outcome = outcome;
+        document.triples = triples;
+        outcomeCounts[outcome.kind().ordinal()]++;
+        if (!(outcome instanceof DocumentOutcome.Unread unread)) {
+            contentBytes += READ_OUTCOME_BYTES + (long) Integer.BYTES * triples.length;
+        } else if (unread.reason() != null) {
+            reasonCounts[unread.reason().ordinal()]++;
+        }
+    }
+
+    public Document getDocument(int index) {
+        return documents.get(index);
+    }
+
+    public int getSize() {
+        return documents.size();
+    }
+
+    /** Returns a copy of the number of documents per {@link Outcome} ordinal. */
+    public int[] getOutcomeCounts() {
+        return outcomeCounts.clone();
+    }
+
+    /** Returns the number of documents for each reason that occurs. */
+    public Map<Reason, Integer> getReasonCounts() {
+        Map<Reason, Integer> counts = new EnumMap<>(Reason.class);
+        for (Reason reason : Reason.values()) {
+            if (reasonCounts[reason.ordinal()] > 0) {
+                counts.put(reason, reasonCounts[reason.ordinal()]);
+            }
+        }
+        return counts;
+    }
+
+    public long getRetainedBytes() {
+        return contentBytes + (long) DOCUMENT_BYTES * documents.size() + 4L * documentsByUrlTerm.length;
+    }
+
+    private boolean addRedirect(Document source, String location) {
+        int locationTerm = dictionary.internIri(location);
+        int chainLength = source.incomingRedirectCount + 1;
+        Document chainEnd = findDocument(locationTerm);
+        while (chainEnd != null && chainEnd.redirectTarget != null) {
+            chainEnd = chainEnd.redirectTarget;
+            chainLength++;
+        }
+        if (chainEnd == source || chainLength > MAX_REDIRECTS) {
+            return false;
+        }
+        source.redirectTarget = addDocument(locationTerm, source, null);
+        chainEnd = source.followRedirects();
+        chainEnd.incomingRedirectCount = (byte) Math.max(chainEnd.incomingRedirectCount, chainLength);
+        return true;
+    }
+
+    private @Nullable Document findDocument(int urlTerm) {
+        return urlTerm < documentsByUrlTerm.length ? documentsByUrlTerm[urlTerm] : null;
+    }
+
+    private Document addDocument(int urlTerm, @Nullable Document supplier, @Nullable Visit visit) {
+        Document document = findDocument(urlTerm);
+        if (document == null) {
+            document = new Document(documents.size(), urlTerm, supplier, visit);
+            documents.add(document);
+            documentsByUrlTerm = ObjectArrays.grow(documentsByUrlTerm, urlTerm + 1);
+            documentsByUrlTerm[urlTerm] = document;
+            if (supplier != null) {
+                supplier.isSupplier = true;
+            }
+            discoveryListener.accept(document);
+        }
+        return document;
+    }
+}

@@ -1,0 +1,35 @@
+package io.ltq.engine.traversal.graph;
+
+
+import io.ltq.engine.evaluation.TripleSelector;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.LinkRule;
+import io.ltq.engine.reachability.PathAutomaton;
+import io.ltq.engine.reachability.PatternRule;
+import java.util.List;
+
+/**
+ * Applies a rule to the documents read, and adds the documents that it reaches to the {@link DocumentTable}. Whenever
+ * it has no work, the table is closed under the rule. Confined to the query's thread.
+ */
+public interface LinkExtractor {
+    /** Creates the extractor for {@code rule}. The seeds' documents must be in {@code documents}, without outcomes. */
+    static LinkExtractor create(LinkRule rule, TermDictionary dictionary, DocumentTable documents) {
+        return rule instanceof PathAutomaton automaton
+                ? new PathLinkExtractor(automaton, dictionary, documents)
+                : new PatternLinkExtractor((PatternRule) rule, dictionary, documents);
+    }
+
+    /** Returns selectors that together cover every triple that the rule can use. */
+    List<TripleSelector> getSelectors();
+
+    /** Queues the work that follows from the outcome of {@code document}. */
+    void onDocumentSettled(Document document);
+
+    boolean hasWork();
+
+    /** Does about {@code stepBudget} steps of the queued work, and returns the number done. */
+    int runSteps(int stepBudget);
+
+    long getRetainedBytes();
+}

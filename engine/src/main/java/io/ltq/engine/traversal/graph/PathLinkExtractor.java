@@ -1,0 +1,174 @@
+package io.ltq.engine.traversal.graph;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.engine.evaluation.TripleSelector;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.PathAutomaton;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks a {@link PathAutomaton} through the documents read. A term found in a state is expanded twice: in the document
+ * that supplied it, and, as a {@link Visit}, in its own document once that is read, which may have been long before.
+ *
+ * <p>Invariant: each (document, term, state) is expanded at most once, so the total work is linear in the number of
+ * edges times the number of transitions.
+ */
+final class PathLinkExtractor implements LinkExtractor {
+    private static final int STATE_BITS = Integer.numberOfTrailingZeros(PathAutomaton.MAX_STATES);
+    private static final int VISIT_BYTES = 32;
+    private static final int EXPANSION_BYTES = 32;
+    private static final int EXPANSION_KEY_BYTES = 16;
+
+    /** A cursor over the edges from one term in {@code document}, as part of the walk of {@code visit}. */
+    private static final class Expansion {
+        final Visit visit;
+        final Document document;
+        final int state;
+        int position;
+
+        Expansion(Visit visit, Document document, int state, int position) {
+            this.visit = visit;
+            this.document = document;
+            this.state = state;
+            this.position = position;
+        }
+    }
+
+    private final PathAutomaton automaton;
+    private final TermDictionary dictionary;
+    private final DocumentTable documents;
+    private final EdgeIndex edgeIndex;
+    private final BitSet[] visitedTermsByState;
+    private final LongOpenHashSet expansionKeys = new LongOpenHashSet();
+    private final Queue<Expansion> expansions = new ArrayDeque<>();
+    private long visitBytes;
+
+    PathLinkExtractor(PathAutomaton automaton, TermDictionary dictionary, DocumentTable documents) {
+        this.automaton = automaton;
+        this.dictionary = dictionary;
+        this.documents = documents;
+        edgeIndex = new EdgeIndex(automaton, dictionary);
+        visitedTermsByState = new BitSet[automaton.getStateCount()];
+        Arrays.setAll(visitedTermsByState, state -> new BitSet());
+        for (PathAutomaton.Start start : automaton.getStarts()) {
+            addVisit(dictionary.internIri(start.seed()), start.state(), documents.addSeed(start.seed()), null);
+        }
+    }
+
+    /** Only seeds are in a state that no transition enters, so a first step selects no other subject's links. */
+    @Override
+    public List<TripleSelector> getSelectors() {
+        Set<TripleSelector> selectors = new LinkedHashSet<>();
+        for (PathAutomaton.Start start : automaton.getStarts()) {
+            addSelectors(dictionary.internIri(start.seed()), start.state(), selectors);
+        }
+        BitSet targetStates = new BitSet();
+        for (int state = 0; state < automaton.getStateCount(); state++) {
+            automaton.getTransitions(state).forEach(transition -> targetStates.set(transition.targetState()));
+        }
+        targetStates.stream().forEach(state -> addSelectors(NONE, state, selectors));
+        return List.copyOf(selectors);
+    }
+
+    @Override
+    public void onDocumentSettled(Document document) {
+        Visit visit = document.firstWaitingVisit;
+        document.firstWaitingVisit = null;
+        while (visit != null) {
+            Visit nextVisit = visit.nextWaitingVisit;
+            visit.nextWaitingVisit = null;
+            startVisit(visit);
+            visit = nextVisit;
+        }
+    }
+
+    @Override
+    public boolean hasWork() {
+        return !expansions.isEmpty();
+    }
+
+    @Override
+    public int runSteps(int stepBudget) {
+        int stepCount = 0;
+        while (stepCount < stepBudget && hasWork()) {
+            Expansion expansion = expansions.element();
+            long[] edges = edgeIndex.getEdges(expansion.document);
+            long edge = edges[expansion.position++];
+            if (expansion.position == edges.length
+                    || EdgeIndex.getSource(edges[expansion.position]) != EdgeIndex.getSource(edge)) {
+                expansions.remove();
+            }
+            List<PathAutomaton.Transition> transitions = automaton.getTransitions(expansion.state);
+            for (int index = 0; index < transitions.size(); index++) {
+                PathAutomaton.Transition transition = transitions.get(index);
+                if (transition.symbols().get(EdgeIndex.getSymbol(edge))) {
+                    reachTerm(EdgeIndex.getTarget(edge), transition.targetState(), expansion);
+                }
+            }
+            stepCount += Math.max(1, transitions.size());
+        }
+        return stepCount;
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return edgeIndex.getRetainedBytes()
+                + visitBytes
+                + (long) EXPANSION_KEY_BYTES * expansionKeys.size()
+                + (long) EXPANSION_BYTES * expansions.size();
+    }
+
+    private void addSelectors(int source, int state, Set<TripleSelector> selectors) {
+        for (PathAutomaton.Transition transition : automaton.getTransitions(state)) {
+            transition.symbols().stream().forEach(symbol -> selectors.add(edgeIndex.toSelector(source, symbol)));
+        }
+    }
+
+    private void reachTerm(int term, int state, Expansion origin) {
+        Document ownDocument = documents.addLink(term, origin.document, origin.visit);
+        if (automaton.getTransitions(state).isEmpty()) {
+            return;
+        }
+        addExpansion(origin.visit, origin.document, term, state);
+        if (ownDocument != null && ownDocument != origin.document) {
+            addVisit(term, state, ownDocument, origin.visit);
+        }
+    }
+
+    private void addVisit(int term, int state, Document ownDocument, @Nullable Visit parent) {
+        BitSet visitedTerms = visitedTermsByState[state];
+        if (!visitedTerms.get(term)) {
+            int previousBitCount = visitedTerms.size();
+            visitedTerms.set(term);
+            visitBytes += VISIT_BYTES + (visitedTerms.size() - previousBitCount) / Byte.SIZE;
+            startVisit(new Visit(term, state, ownDocument, parent));
+        }
+    }
+
+    private void startVisit(Visit visit) {
+        Document document = visit.document.followRedirects();
+        if (document.outcome == null) {
+            visit.nextWaitingVisit = document.firstWaitingVisit;
+            document.firstWaitingVisit = visit;
+        } else if (document.triples.length > 0) {
+            addExpansion(visit, document, visit.term, visit.state);
+        }
+    }
+
+    private void addExpansion(Visit visit, Document document, int term, int state) {
+        int position = EdgeIndex.findFirstEdge(edgeIndex.getEdges(document), term);
+        long key = ((((long) document.getIndex() << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
+        if (position >= 0 && expansionKeys.add(key)) {
+            expansions.add(new Expansion(visit, document, state, position));
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.ltq.engine.traversal.loading;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.api.Access;
+import io.ltq.api.Outcome;
+import io.ltq.engine.rdf.DocumentIndexCache;
+import io.ltq.engine.rdf.DocumentParser;
+import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.rdf.JsonLdContexts;
+import io.ltq.engine.rdf.ParseResult;
+import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.rdf.SourceDocument;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Requests one query's documents and parses the responses. Small bodies are parsed on the query's thread; large ones
+ * and JSON-LD are indexed on another. Confined to the query's thread.
+ */
+public final class DocumentLoader {
+    /** The cost of handling one response, in the steps by which traversal is sliced. */
+    private static final int STEPS_PER_RESULT = 8;
+
+    private static final int PARSED_BYTES_PER_STEP = 32;
+    private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
+
+    private record IndexRequest(int documentIndex, SourceDocument source, DocumentOutcome.Read outcome) {}
+
+    private final TermDictionary dictionary;
+    private final DocumentIndexCache indexCache;
+    private final String user;
+    private final LoadListener listener;
+    private final CompletionQueue completions;
+    private final FetchSession session;
+    private final DocumentParser parser;
+    private final ContextLoader contexts;
+    private final IndexedDocumentReader indexReader;
+    private final IntArrayList parsedTriples = new IntArrayList();
+    private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
+    private String lastInlineContentType = "";
+    private long parsedBytes;
+
+    /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, whenever {@link #hasWork} becomes true. */
+    public DocumentLoader(
+            LoaderResources resources,
+            FetchContext context,
+            TripleProjection projection,
+            Runnable wakeUpAction,
+            LoadListener listener) {
+        this.listener = listener;
+        dictionary = projection.getDictionary();
+        indexCache = resources.indexCache();
+        user = context.user();
+        parser = projection.createParser();
+        completions = new CompletionQueue(wakeUpAction);
+        indexReader = new IndexedDocumentReader(projection, resources, completions, listener);
+        session = resources.fetcher().openSession(
+                context, (requestId, result) -> completions.execute(() -> acceptResult(requestId, result)));
+        contexts = new ContextLoader(session);
+    }
+
+    /** Queues a request until {@link #flushRequests}. */
+    public void requestDocument(int documentIndex, int urlTerm) {
+        urlTermsByDocumentIndex = IntArrays.grow(urlTermsByDocumentIndex, documentIndex + 1);
+        urlTermsByDocumentIndex[documentIndex] = urlTerm;
+        session.requestDocument(documentIndex, decodeUrl(documentIndex));
+    }
+
+    public void flushRequests() {
+        session.flushRequests();
+    }
+
+    public boolean isRequested(int documentIndex) {
+        return documentIndex < urlTermsByDocumentIndex.length && urlTermsByDocumentIndex[documentIndex] != NONE;
+    }
+
+    public boolean hasWork() {
+        return completions.hasTask() || indexReader.hasWork();
+    }
+
+    /** Handles one response or part of a large document, and returns its cost in steps. Requires {@link #hasWork}. */
+    public int runTask() {
+        if (!completions.hasTask()) {
+            return STEPS_PER_RESULT + indexReader.copyTriples();
+        }
+        long previousParsedBytes = parsedBytes;
+        completions.runTask();
+        return STEPS_PER_RESULT + (int) (parsedBytes - previousParsedBytes) / PARSED_BYTES_PER_STEP;
+    }
+
+    /** Returns the time by which the engine itself, through a fault or its memory limit, has delayed the query. */
+    public long getEngineDelayNanos() {
+        return session.getFaultDelayNanos() + indexReader.getPermitWaitNanos();
+    }
+
+    public long getRetainedBytes() {
+        return contexts.getRetainedBytes() + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
+    }
+
+    /** Withdraws the open requests. The listener receives nothing more. */
+    public void stopLoading() {
+        completions.close();
+        indexReader.discardCopies();
+        session.close();
+    }
+
+    /** Lets another query expand a large document. Call it when this query's memory is released. */
+    public void releasePermit() {
+        indexReader.releasePermit();
+    }
+
+    private void acceptResult(int requestId, FetchResult result) {
+        if (requestId < 0) {
+            contexts.acceptResult(requestId, result);
+        } else if (result instanceof FetchResult.Fetched fetched) {
+            parseDocument(requestId, fetched);
+        } else {
+            listener.onDocumentLoaded(requestId, toOutcome(result), IntArrays.EMPTY_ARRAY);
+        }
+    }
+
+    private void parseDocument(int documentIndex, FetchResult.Fetched fetched) {
+        SourceDocument source = new SourceDocument(decodeUrl(documentIndex), fetched.contentType(), fetched.body());
+        DocumentOutcome.Read outcome =
+                new DocumentOutcome.Read(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
+        if (source.body().length >= IndexedDocument.MIN_BODY_BYTES || isJsonLd(source.contentType())) {
+            indexDocument(new IndexRequest(documentIndex, source, outcome), 0);
+            return;
+        }
+        parsedBytes += source.body().length;
+        parsedTriples.clear();
+        ParseResult result = parser.parseDocument(source, JsonLdContexts.EMPTY, parsedTriples);
+        if (result instanceof ParseResult.Parsed) {
+            listener.onDocumentLoaded(documentIndex, outcome, parsedTriples.toIntArray());
+        } else {
+            listener.onDocumentFailed(documentIndex, result);
+        }
+    }
+
+    private void indexDocument(IndexRequest request, int contextCount) {
+        String cacheScope = request.outcome().access() == Access.CREDENTIALED ? user : null;
+        CompletableFuture<IndexedDocument> index =
+                indexCache.indexDocument(request.source(), request.outcome().sha256(), cacheScope, contexts);
+        // An exception is the engine's, not the pod's: join() rethrows it on the query's thread and fails the query.
+        index.whenComplete(
+                (document, exception) -> completions.execute(() -> acceptIndex(request, index.join(), contextCount)));
+    }
+
+    private void acceptIndex(IndexRequest request, IndexedDocument document, int contextCount) {
+        ParseResult result = document.getParseResult();
+        if (result instanceof ParseResult.Parsed) {
+            indexReader.readDocument(request.documentIndex(), request.outcome(), document);
+        } else if (result instanceof ParseResult.NeedsContext needed && contextCount < MAX_CONTEXTS_PER_DOCUMENT) {
+            Runnable retry = () -> indexDocument(request, contextCount + 1);
+            Runnable fail = () -> listener.onDocumentFailed(request.documentIndex(), result);
+            contexts.loadContext(needed.url()).thenAccept(isLoaded -> completions.execute(isLoaded ? retry : fail));
+        } else {
+            listener.onDocumentFailed(request.documentIndex(), result);
+        }
+    }
+
+    private boolean isJsonLd(String contentType) {
+        if (!contentType.equals(lastInlineContentType)) {
+            if (RdfSyntax.findByContentType(contentType) == RdfSyntax.JSON_LD) {
+                return true;
+            }
+            lastInlineContentType = contentType;
+        }
+        return false;
+    }
+
+    private String decodeUrl(int documentIndex) {
+        return dictionary.decodeTerm(urlTermsByDocumentIndex[documentIndex]).value();
+    }
+
+    private static DocumentOutcome toOutcome(FetchResult result) {
+        if (result instanceof FetchResult.Redirected redirect) {
+            return new DocumentOutcome.Redirected(redirect.location());
+        }
+        if (result instanceof FetchResult.Denied denied) {
+            return new DocumentOutcome.Unread(Outcome.DENIED, null, denied.httpStatus(), null);
+        }
+        if (result instanceof FetchResult.Absent absent) {
+            return new DocumentOutcome.Unread(Outcome.ABSENT, null, absent.httpStatus(), null);
+        }
+        if (result instanceof FetchResult.NotRdf notRdf) {
+            return new DocumentOutcome.Unread(Outcome.NOT_RDF, null, 0, notRdf.contentType());
+        }
+        FetchResult.Missed missed = (FetchResult.Missed) result;
+        return new DocumentOutcome.Unread(missed.reason().getOutcome(), missed.reason(), missed.httpStatus(), null);
+    }
+}

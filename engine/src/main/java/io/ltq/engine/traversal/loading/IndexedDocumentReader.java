@@ -1,0 +1,108 @@
+package io.ltq.engine.traversal.loading;
+
+
+import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.rdf.TripleCursor;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one query's projection out of shared document indexes, in bounded steps. A projection above
+ * {@link #MAX_TRIPLES_WITHOUT_PERMIT} waits for an expansion permit, which the query then keeps until it stops; smaller
+ * ones pass it. Confined to the query's thread.
+ */
+final class IndexedDocumentReader {
+    private static final int MAX_TRIPLES_WITHOUT_PERMIT = 50_000;
+    private static final int TRIPLES_PER_CALL = 1024;
+
+    private record Copy(int documentIndex, DocumentOutcome outcome, Queue<TripleCursor> cursors, IntArrayList triples) {}
+
+    private final TripleProjection projection;
+    private final LoaderResources resources;
+    private final Executor queryThread;
+    private final LoadListener listener;
+    private final Queue<Copy> runnableCopies = new ArrayDeque<>();
+    private @Nullable CompletableFuture<Void> permitRequest;
+    private long permitRequestedAtNanos;
+    private volatile long completedWaitNanos = -1;
+
+    IndexedDocumentReader(
+            TripleProjection projection, LoaderResources resources, Executor queryThread, LoadListener listener) {
+        this.projection = projection;
+        this.resources = resources;
+        this.queryThread = queryThread;
+        this.listener = listener;
+    }
+
+    void readDocument(int documentIndex, DocumentOutcome outcome, IndexedDocument document) {
+        Queue<TripleCursor> cursors = projection.findTriples(document);
+        Copy copy = new Copy(documentIndex, outcome, cursors, new IntArrayList());
+        if (cursors.stream().mapToLong(TripleCursor::getRemainingCount).sum() <= MAX_TRIPLES_WITHOUT_PERMIT) {
+            runnableCopies.add(copy);
+        } else {
+            requestPermit().thenRunAsync(() -> runnableCopies.add(copy), queryThread);
+        }
+    }
+
+    boolean hasWork() {
+        return !runnableCopies.isEmpty();
+    }
+
+    /** Continues the oldest copy and returns the number of steps done. Requires {@link #hasWork}. */
+    int copyTriples() {
+        Copy copy = runnableCopies.element();
+        int stepCount = 0;
+        for (; stepCount < TRIPLES_PER_CALL && !copy.cursors().isEmpty(); stepCount++) {
+            TripleCursor cursor = copy.cursors().element();
+            if (cursor.moveNext()) {
+                copy.triples().add(cursor.getSubject());
+                copy.triples().add(cursor.getPredicate());
+                copy.triples().add(cursor.getObject());
+            } else {
+                copy.cursors().remove();
+            }
+        }
+        if (copy.cursors().isEmpty()) {
+            runnableCopies.remove();
+            listener.onDocumentLoaded(copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
+        }
+        return stepCount;
+    }
+
+    /** Returns how long the query has waited for its permit, including a wait still in progress. */
+    long getPermitWaitNanos() {
+        if (permitRequest == null) {
+            return 0;
+        }
+        return completedWaitNanos >= 0 ? completedWaitNanos : getNanosSincePermitRequest();
+    }
+
+    void discardCopies() {
+        runnableCopies.clear();
+    }
+
+    void releasePermit() {
+        if (permitRequest != null) {
+            resources.permits().releasePermit(permitRequest);
+            permitRequest = null;
+        }
+    }
+
+    private CompletableFuture<Void> requestPermit() {
+        if (permitRequest == null) {
+            permitRequestedAtNanos = resources.timeSource().getNanos();
+            permitRequest = resources.permits().requestPermit();
+            permitRequest.thenRun(() -> completedWaitNanos = getNanosSincePermitRequest());
+        }
+        return permitRequest;
+    }
+
+    private long getNanosSincePermitRequest() {
+        return resources.timeSource().getNanos() - permitRequestedAtNanos;
+    }
+}
