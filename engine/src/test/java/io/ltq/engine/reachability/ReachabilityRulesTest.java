@@ -1,0 +1,150 @@
+package io.ltq.engine.reachability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.engine.execution.PreparedQuery;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.simulation.SimulatedWeb;
+import io.ltq.engine.simulation.Simulation;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReachabilityRulesTest {
+    private final Simulation simulation = new Simulation();
+    private final SimulatedWeb web = simulation.getWeb();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            <a> :p ?x                                     ; a
+            <a> :p ?x . ?x a <Class>                      ; a b
+            <a> :p ?x . ?x :q ?x                          ; a
+            { <a> :p ?x } UNION { <a> :p ?x }             ; a
+            <a> :p/:q ?x                                  ; a b
+            <a> :p [ :q [ :r ?x ] ]                       ; a b c
+            <a> ?predicate ?x . ?x :name ?n               ; a b other
+            ?x :likes <a> . ?x :name ?n                   ; a fan
+            <a> :p ?x { SELECT ?x { ?x :q ?y } }          ; a b
+            <a> :p ?x BIND(EXISTS { ?x :q ?y } AS ?found) ; a b
+            <a> :p ?x . ?y :p ?z . ?z :q ?w               ; a
+            VALUES ?me { <a> } ?me :p ?x . ?x :q ?y       ; a b
+            """)
+    void queryRuleFetchesOnlyTermsFromWhichChainGoesOn(String patterns, String expectedPaths) {
+        web.putTurtle("a", "<a> :p <b> ; :unused <other> . <fan> :likes <a> .");
+        web.putTurtle("b", "<b> :q <c> ; :p <stranger> .");
+        web.putTurtle("c", "<c> :r <d> .");
+        assertThat(listReachedPaths(Simulation.createRequest("SELECT * { " + patterns + " }")))
+                .containsExactlyInAnyOrder(expectedPaths.split(" ", -1));
+    }
+
+    @Test
+    void walksDocumentAgainInLaterStateWithoutSecondRequest() {
+        web.putTurtle("a", "<a> :p <b> ; :r <c> .");
+        web.putTurtle("b", "<b> :q <a> .");
+        simulation.runQuery(Simulation.createRequest("SELECT * { <a> :r ?x }").setReachability(Reachability.ofPath(":p/:q/:r")));
+        assertThat(web.getRequestedPaths()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void stepUsesSupplyingAndOwnDocumentButNoThird() {
+        web.putTurtle("a", "<a> :p <b>, <third> . <b> :q <from-supplier> .");
+        web.putTurtle("b", "<b> :q <from-own> .");
+        web.putTurtle("third", "<b> :q <from-third> .");
+        simulation.runQuery(Simulation.createRequest("SELECT * { <a> :p ?x }").setReachability(Reachability.ofPath(":p/:q")));
+        assertThat(web.getRequestedPaths()).containsExactlyInAnyOrder("a", "b", "third", "from-supplier", "from-own");
+    }
+
+    @Test
+    void solidRuleFollowsStorageOfSeedContainersAndTypeIndexes() {
+        String prefixes = "PREFIX pim: <http://www.w3.org/ns/pim/space#> PREFIX solid: <http://www.w3.org/ns/solid/terms#> ";
+        web.putTurtle("card", prefixes + """
+                <card#me> pim:storage <root/> ; solid:publicTypeIndex <index> ; :unused <other> ;
+                    <http://www.w3.org/2000/01/rdf-schema#seeAlso> <extra> .
+                <card#friend> pim:storage <foreign/> .""");
+        web.putTurtle("root/", "<root/> ldp:contains <root/note> .");
+        web.putTurtle("root/note", "<root/note> :topic <topic> .");
+        web.putTurtle("index", prefixes + "[] solid:instance <posts> ; solid:instanceContainer <photos/> .");
+        assertThat(listReachedPaths(Simulation.createRequest("SELECT * { ?note :topic ?topic }")
+                        .setSeeds(List.of(SimulatedWeb.ORIGIN + "card#me"))
+                        .setReachability(Reachability.ofRule(Reachability.Rule.SOLID))))
+                .containsExactlyInAnyOrder("card", "root/", "index", "extra", "root/note", "topic", "posts", "photos/");
+    }
+
+    @Test
+    void defaultSeedsAreHttpIrisExceptClasses() {
+        PreparedQuery query = prepareQuery(Simulation.createRequest(
+                "SELECT * { <a#me> <predicate> <b> ; a <Class> ; :p <urn:x>, 'text' } VALUES ?v { <c> }"));
+        assertThat(query.getSeeds())
+                .containsExactly(SimulatedWeb.ORIGIN + "a#me", SimulatedWeb.ORIGIN + "b", SimulatedWeb.ORIGIN + "c");
+        assertThat(query.getReachability().rule()).isEqualTo(Reachability.Rule.QUERY);
+    }
+
+    @Test
+    void defaultRuleIsMatchWhereNoSeedOccursInQuery() {
+        QueryRequest.Builder request = Simulation.createRequest("SELECT * { ?s :p ?o }").setSeeds(List.of(SimulatedWeb.ORIGIN));
+        assertThat(prepareQuery(request).getReachability()).isEqualTo(Reachability.ofRule(Reachability.Rule.MATCH));
+        List<String> within = List.of(SimulatedWeb.ORIGIN);
+        assertThat(prepareQuery(request.setReachability(new Reachability(null, null, within))).getReachability())
+                .isEqualTo(new Reachability(Reachability.Rule.MATCH, null, within));
+    }
+
+    @Test
+    void rejectsMissingAndNonHttpSeeds() {
+        QueryRequest.Builder request = Simulation.createRequest("SELECT * { ?s a <Class> }");
+        assertRejected(request, ErrorCode.INVALID_QUERY, "no seed");
+        assertRejected(request.setSeeds(List.of("urn:ex:a")), ErrorCode.INVALID_REQUEST, "urn:ex:a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ":p/", ":p :q", "unknown:p", ":p{2}", "?variable", "'", "<\\u12>"})
+    void rejectsMalformedPath(String path) {
+        assertRejected(
+                Simulation.createRequest("ASK { <a> :p ?o }").setReachability(Reachability.ofPath(path)),
+                ErrorCode.INVALID_REQUEST,
+                "reachability.path");
+    }
+
+    @Test
+    void rejectsDeeplyNestedPath() {
+        String path = "(".repeat(5_000) + ":p" + ")".repeat(5_000);
+        assertRejected(
+                Simulation.createRequest("ASK { <a> :p ?o }").setReachability(Reachability.ofPath(path)),
+                ErrorCode.REQUEST_TOO_LARGE,
+                "parentheses");
+    }
+
+    @Test
+    void rejectsQueryWithExponentiallyManyChains() {
+        StringBuilder clique = new StringBuilder("ASK { <a> :p ?v0 . ");
+        for (int source = 0; source < 12; source++) {
+            for (int target = 0; target < source; target++) {
+                clique.append("?v" + source + " :p ?v" + target + " . ");
+            }
+        }
+        assertRejected(Simulation.createRequest(clique + "}"), ErrorCode.REQUEST_TOO_LARGE, "states");
+    }
+
+    private Set<String> listReachedPaths(QueryRequest.Builder request) {
+        QueryHandle query = simulation.startQuery(request, simulation.createLog());
+        simulation.awaitResult(query.getStopFuture());
+        return Simulation.summarizeManifest(query).keySet();
+    }
+
+    private PreparedQuery prepareQuery(QueryRequest.Builder request) {
+        return simulation.getEngine().prepareQuery(request.build());
+    }
+
+    private void assertRejected(QueryRequest.Builder request, ErrorCode expectedCode, String expectedText) {
+        assertThatThrownBy(() -> prepareQuery(request))
+                .hasMessageContaining(expectedText)
+                .isInstanceOfSatisfying(LtqException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+    }
+}

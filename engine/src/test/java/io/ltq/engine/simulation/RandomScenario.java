@@ -1,0 +1,131 @@
+package io.ltq.engine.simulation;
+
+
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.traversal.LinkPriority;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/** A seeded request over a small, dense web that has a new version of a document for every request. */
+public final class RandomScenario {
+    private static final int DOCUMENT_COUNT = 14;
+    private static final List<String> PREDICATES = List.of(":p", ":q", ":r");
+
+    /** Each P is replaced by a random predicate and each W by a random path. */
+    private static final List<String> QUERY_TEMPLATES = List.of(
+            "select * { <d0> P ?a . ?a P ?b . ?b P ?c }",
+            "select * { <d0> P ?a . ?b P ?a . ?b :value ?v }",
+            "select * { <d0> P ?a . ?a P ?b . ?b P ?c . ?c P ?a }",
+            "select * { <d0> P ?a . ?a ?predicate ?b . ?b P <d1> }",
+            "select * { <d0> W ?a . ?a :value ?v }",
+            "select ?v { <d0> P ?a . ?a W ?b . ?b :value ?v }",
+            "select distinct ?v ?b { <d0> W ?a . ?a P ?b . ?b :value ?v }",
+            "select * { <d0> P ?a . ?a P ?b . ?b :value ?v } limit 5",
+            "select ?v { <d0> W ?a . ?a :value ?v } order by desc(?v)",
+            "select ?v { <d0> W ?a . ?a :value ?v } order by ?v limit 3 offset 1",
+            "select * { <d0> P ?a optional { ?a P ?b . ?b :value ?v } }",
+            "select * { <d0> P ?a { ?a P ?b } union { ?b P ?a } ?b :value ?v filter(?v > 2) }",
+            "select * { <d0> P ?a . ?a P ?b filter not exists { ?b P ?c } }",
+            "select * { <d0> P ?a . ?a P ?b filter exists { ?b P ?c . ?c :value ?v } }",
+            "select * { <d0> P ?a . ?a P ?b minus { ?b :value 3 } }",
+            "select ?v (count(*) as ?n) { <d0> P ?a . ?a P ?b . ?b :value ?v } group by ?v",
+            "select * { <d0> P ?a graph ?g { ?a P ?b } ?b :value ?v }",
+            "select * { <d0> :value ?v . ?a :value ?v . ?a P ?b }",
+            "select * { ?a P ?b . ?b :value ?v . ?c P ?c }",
+            "ask { <d0> P ?a . ?a P ?b . ?b :value 4 }");
+
+    private final Random random;
+    private final Simulation simulation;
+    private final QueryRequest.Builder request;
+
+    public RandomScenario(long seed) {
+        random = new Random(new Random(seed).nextLong());
+        simulation = Simulation.withLinkPriority(chooseElement(List.of(LinkPriority.values())));
+        simulation.getWeb().setGenerator(this::generateResponse);
+        simulation.getWeb().setDelayMillis(path -> random.nextInt(40));
+        request = Simulation.createRequest(generateQuery())
+                .setSeeds(List.of(SimulatedWeb.ORIGIN + "d0", SimulatedWeb.ORIGIN + "d" + random.nextInt(2)))
+                .setReachability(generateRule())
+                .setMaxDocuments(random.nextInt(4) == 0 ? 2 + random.nextInt(8) : 100)
+                .setTimeoutMs(random.nextInt(4) == 0 ? 30 + random.nextInt(50) : 10_000);
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public QueryRequest.Builder getRequest() {
+        return request;
+    }
+
+    private String generateQuery() {
+        return chooseElement(QUERY_TEMPLATES).chars()
+                .mapToObj(character -> switch (character) {
+                    case 'P' -> chooseElement(PREDICATES);
+                    case 'W' -> generatePath(2);
+                    default -> Character.toString(character);
+                })
+                .collect(Collectors.joining());
+    }
+
+    private Reachability generateRule() {
+        List<String> within = random.nextInt(6) == 0 ? List.of(SimulatedWeb.ORIGIN + "d1", SimulatedWeb.ORIGIN + "d2") : null;
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2 -> new Reachability(Reachability.Rule.PATH, generatePath(3), within);
+            case 3 -> new Reachability(Reachability.Rule.MATCH, null, within);
+            case 4 -> new Reachability(random.nextInt(4) == 0 ? Reachability.Rule.NONE : Reachability.Rule.ALL, null, within);
+            default -> new Reachability(Reachability.Rule.QUERY, null, within);
+        };
+    }
+
+    private String generatePath(int depth) {
+        if (depth == 0) {
+            return (random.nextInt(8) == 0 ? "!" : "") + chooseElement(PREDICATES);
+        }
+        String operand = "(" + generatePath(depth - 1) + ")";
+        return switch (random.nextInt(7)) {
+            case 0, 1 -> operand + "/(" + generatePath(depth - 1) + ")";
+            case 2, 3 -> operand + "|" + generatePath(depth - 1);
+            case 4 -> "^" + operand;
+            default -> operand + chooseElement(List.of("*", "+", "?"));
+        };
+    }
+
+    private FetchResult generateResponse(String path) {
+        return switch (random.nextInt(path.equals("d0") ? 100 : 25)) {
+            case 0 -> new FetchResult.Absent(404);
+            case 1 -> new FetchResult.Denied(403);
+            case 2 -> new FetchResult.Missed(chooseElement(List.of(Reason.TIMEOUT, Reason.POD_RATE_LIMIT)), 0);
+            case 3 -> SimulatedWeb.createTurtle(generateTriples(path) + " truncated");
+            case 4, 5, 6 -> SimulatedWeb.createRedirect("d" + random.nextInt(DOCUMENT_COUNT));
+            default -> SimulatedWeb.createTurtle(generateTriples(path));
+        };
+    }
+
+    /** One document in ten is padded to the size from which documents are indexed. */
+    private String generateTriples(String path) {
+        StringBuilder turtle = new StringBuilder(random.nextInt(10) == 0 ? "#".repeat(IndexedDocument.MIN_BODY_BYTES) : "");
+        for (int count = 6 + random.nextInt(14); count > 0; count--) {
+            turtle.append('\n').append(random.nextInt(3) == 0 ? generateTerm() : "<" + path + ">")
+                    .append(random.nextInt(4) == 0
+                            ? " :value " + random.nextInt(9)
+                            : " " + chooseElement(PREDICATES) + " " + generateTerm())
+                    .append(" .");
+        }
+        return turtle.toString();
+    }
+
+    private String generateTerm() {
+        int kind = random.nextInt(10);
+        return kind == 0 ? "_:b0" : "<d" + random.nextInt(DOCUMENT_COUNT) + (kind == 1 ? "#it>" : ">");
+    }
+
+    private <T> T chooseElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

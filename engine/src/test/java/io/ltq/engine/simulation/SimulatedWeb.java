@@ -1,0 +1,146 @@
+package io.ltq.engine.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.Access;
+import io.ltq.api.ManifestEntry;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** An in-memory web on the simulated clock. It keeps every body that it served, so that answers can be checked. */
+public final class SimulatedWeb implements DocumentFetcher {
+    public static final String ORIGIN = "https://pods.test/";
+    public static final String PREFIXES = "PREFIX : <urn:ex:> PREFIX ldp: <http://www.w3.org/ns/ldp#> ";
+
+    private final SimulatedScheduler scheduler;
+    private final Map<String, FetchResult> responsesByPath = new HashMap<>();
+    private final Map<String, FetchResult.Fetched> servedVersions = new HashMap<>();
+    private final List<String> requestedPaths = new ArrayList<>();
+    private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
+    private Function<String, Integer> delayMillis = path -> 10;
+    private long faultDelayNanos;
+    private int openSessionCount;
+
+    SimulatedWeb(SimulatedScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Creates a Turtle response with {@link #PREFIXES}, whose relative IRIs resolve against {@link #ORIGIN}. */
+    public static FetchResult createTurtle(CharSequence turtle) {
+        return createResponse("text/turtle", "BASE <" + ORIGIN + "> " + PREFIXES + turtle);
+    }
+
+    public static FetchResult createResponse(String contentType, String text) {
+        try {
+            byte[] body = text.getBytes(UTF_8);
+            byte[] sha256 = MessageDigest.getInstance("SHA-256").digest(body);
+            return new FetchResult.Fetched(body, contentType, sha256, Access.ANONYMOUS, 0, 0, 0);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    public static FetchResult createRedirect(String targetPath) {
+        return new FetchResult.Redirected(ORIGIN + targetPath);
+    }
+
+    public void putTurtle(String path, CharSequence turtle) {
+        putResponse(path, createTurtle(turtle));
+    }
+
+    public void putResponse(String path, FetchResult response) {
+        responsesByPath.put(path, response);
+    }
+
+    /** Sets the source of the responses for paths without a fixed one. It is called once per request. */
+    public void setGenerator(Function<String, FetchResult> generator) {
+        this.generator = generator;
+    }
+
+    public void setDelayMillis(Function<String, Integer> delayMillis) {
+        this.delayMillis = delayMillis;
+    }
+
+    public void setFaultDelay(Duration faultDelay) {
+        faultDelayNanos = faultDelay.toNanos();
+    }
+
+    public List<String> getRequestedPaths() {
+        return requestedPaths;
+    }
+
+    int getOpenSessionCount() {
+        return openSessionCount;
+    }
+
+    FetchResult.Fetched getServedVersion(ManifestEntry entry) {
+        return requireNonNull(servedVersions.get(entry.url() + " " + entry.sha256()), () -> "never served: " + entry);
+    }
+
+    @Override
+    public FetchSession openSession(FetchContext context, FetchListener listener) {
+        openSessionCount++;
+        return new Session(listener);
+    }
+
+    private FetchResult serveRequest(String url, String path) {
+        requestedPaths.add(path);
+        FetchResult result = responsesByPath.containsKey(path) ? responsesByPath.get(path) : generator.apply(path);
+        if (!(result instanceof FetchResult.Fetched fetched)) {
+            return result;
+        }
+        servedVersions.put(url + " " + HexFormat.of().formatHex(fetched.sha256()), fetched);
+        return new FetchResult.Fetched(
+                fetched.body(), fetched.contentType(), fetched.sha256(), fetched.access(), scheduler.getEpochMillis(), 0, 0);
+    }
+
+    /** Delivers results even after it is closed, which the contract allows. */
+    private final class Session implements FetchSession {
+        private final FetchListener listener;
+        private final Map<Integer, String> queuedUrls = new LinkedHashMap<>();
+
+        Session(FetchListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void requestDocument(int requestId, String url) {
+            queuedUrls.put(requestId, url);
+        }
+
+        @Override
+        public void flushRequests() {
+            queuedUrls.forEach((requestId, url) -> {
+                String path = url.replace(ORIGIN, "");
+                FetchResult result = serveRequest(url, path);
+                scheduler.schedule(() -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
+            });
+            queuedUrls.clear();
+        }
+
+        @Override
+        public long getFaultDelayNanos() {
+            return faultDelayNanos;
+        }
+
+        @Override
+        public void close() {
+            openSessionCount--;
+        }
+    }
+}

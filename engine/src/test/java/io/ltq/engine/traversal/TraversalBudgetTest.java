@@ -1,0 +1,145 @@
+package io.ltq.engine.traversal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.simulation.SimulatedLog;
+import io.ltq.engine.simulation.SimulatedWeb;
+import io.ltq.engine.simulation.Simulation;
+import io.ltq.engine.spi.FetchResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TraversalBudgetTest {
+    private static final String POSTS_QUERY = "SELECT * { <me> :follows ?f . ?f :item ?post . ?post :text ?text }";
+
+    private final Simulation simulation =
+            new Simulation(new EngineConfig(128L << 20, 128L << 20, Duration.ofMinutes(1), 1L << 30, LinkPriority.FAIR_SHARE));
+    private final SimulatedWeb web = simulation.getWeb();
+
+    TraversalBudgetTest() {
+        web.putTurtle("me", "<me> :follows <hub>, <friend> .");
+        web.putTurtle("friend", createLinks("friend", "friend/", 3));
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :text 'hello' ."));
+        web.setDelayMillis(path -> path.startsWith("friend") ? 2_000 : 10);
+    }
+
+    @Test
+    void hubLeavesBudgetForSlowFriendAndListsEveryLink() {
+        web.putTurtle("hub", createLinks("hub", "hub/", 200_000));
+        QueryHandle query = awaitEnd(startQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(1_000)));
+        assertThat(Simulation.summarizeManifest(query))
+                .hasSize(200_006)
+                .containsAllEntriesOf(Map.of("friend/0", "read", "friend/1", "read", "friend/2", "read"));
+        assertThat(Simulation.getEnd(query).reasons()).isEqualTo(Map.of(Reason.MAX_DOCUMENTS, 199_006));
+        assertThat(query.getRowCount()).isEqualTo(997);
+        assertThat(query.getRetainedBytes()).isLessThan(2_000_000);
+    }
+
+    @Test
+    void pagedHubLeavesBudgetForSlowFriend() {
+        web.putTurtle("hub", createLinks("hub", "page", 20));
+        for (int page = 0; page < 20; page++) {
+            web.putTurtle("page" + page, createLinks("page" + page, "hub/" + page + "/", 30));
+        }
+        QueryHandle query = simulation.runQuery(Simulation.createRequest(POSTS_QUERY.replace(":item", ":item+")).setMaxDocuments(200));
+        assertThat(Simulation.summarizeManifest(query)).containsEntry("friend/2", "read");
+        assertThat(Simulation.getEnd(query).counts()).containsEntry(Outcome.READ, 200);
+    }
+
+    @Test
+    void stalledHubLinksDoNotDelayFriend() {
+        web.putTurtle("hub", createLinks("hub", "hub/", 1_000));
+        web.setDelayMillis(path -> path.startsWith("hub/") ? 60_000 : path.equals("friend") ? 100 : 10);
+        QueryHandle query = startQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(200));
+        simulation.getScheduler().advanceMillis(150);
+        assertThat(query.getRowCount()).isEqualTo(3);
+        assertThat(Simulation.getEnd(simulation.finishQuery(query)).reasons()).isEqualTo(Map.of(Reason.DEADLINE, 1_000));
+    }
+
+    @Test
+    void hubLinksThatQueryCannotUseCostNoStepOrLogByte() {
+        web.putTurtle("hub", "<hub> :name 'Hub' . " + createLinks("hub", "user", 20_000).replace(":item", ":follows"));
+        SimulatedLog log = simulation.createLog();
+        QueryHandle query = awaitEnd(simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log));
+        assertThat(query.getRowCount()).isEqualTo(1);
+        assertThat(parseStepCount(query)).isLessThan(200);
+        assertThat(log.getByteCount()).isLessThan(4_000);
+    }
+
+    @Test
+    void hubQueriesTakeTurnsWithoutLosingTime() {
+        web.putTurtle("hub", createLinks("hub", "hub/", 60_000));
+        QueryRequest.Builder request = Simulation.createRequest(POSTS_QUERY).setMaxDocuments(100).setTimeoutMs(5_000);
+        List<QueryHandle> queries = Stream.generate(() -> startQuery(request)).limit(4).toList();
+        simulation.getScheduler().advanceMillis(1_000);
+        assertThat(queries).filteredOn(query -> query.getRetainedBytes() > 1_000_000).hasSize(1);
+        queries.get(1).cancelQuery();
+        for (int index : List.of(0, 2, 3)) {
+            assertThat(Simulation.getEnd(awaitEnd(queries.get(index))).counts()).containsEntry(Outcome.READ, 100);
+        }
+    }
+
+    @Test
+    void stepCountIsLinearInContainerSize() {
+        assertThat(countContainerSteps(20_000)).isBetween(20_000L, 110 * countContainerSteps(200));
+    }
+
+    @Test
+    void endlessPagesEndAtBudget() {
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :next <" + (Integer.parseInt(path) + 1) + "> ."));
+        QueryHandle query = simulation.runQuery(Simulation.createRequest("SELECT * { <0> :next+ ?page }").setMaxDocuments(300));
+        assertThat(Simulation.summarizeManifest(query)).hasSize(301).containsEntry("300", "max_documents");
+    }
+
+    @Test
+    void skippedDocumentsDoNotUseBudget() {
+        web.putTurtle("hub", createLinks("hub", "hub/", 50));
+        for (int index = 0; index < 50; index++) {
+            web.putResponse("hub/" + index, new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0));
+        }
+        assertThat(simulation.runQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(10)).getRowCount()).isEqualTo(3);
+        assertThat(web.getRequestedPaths()).hasSize(56);
+    }
+
+    /** The container also describes each member, so every member takes a step in the container itself. */
+    private long countContainerSteps(int memberCount) {
+        web.putTurtle("container", IntStream.range(0, memberCount)
+                .mapToObj(index -> "<container> ldp:contains <m" + index + "> . <m" + index + "> :in <container> . ")
+                .collect(Collectors.joining("", " ".repeat(IndexedDocument.MIN_BODY_BYTES), "")));
+        QueryHandle query = awaitEnd(startQuery(Simulation.createRequest("SELECT * { <container> ldp:contains ?m . ?m :text ?text }")
+                .setReachability(Reachability.ofPath("(ldp:contains|:in)*"))));
+        assertThat(query.getRowCount()).isEqualTo(memberCount);
+        return parseStepCount(query);
+    }
+
+    private QueryHandle startQuery(QueryRequest.Builder request) {
+        return simulation.startQuery(request, simulation.createLog());
+    }
+
+    private QueryHandle awaitEnd(QueryHandle query) {
+        simulation.awaitResult(query.getStopFuture());
+        return query;
+    }
+
+    private static long parseStepCount(QueryHandle query) {
+        return Long.parseLong(query.getExplanation().replaceFirst("(?s).* URLs, (\\d+) steps.*", "$1"));
+    }
+
+    private static String createLinks(String subject, String targetPrefix, int linkCount) {
+        return IntStream.range(0, linkCount)
+                .mapToObj(index -> "<" + targetPrefix + index + ">")
+                .collect(Collectors.joining(", ", "<" + subject + "> :item ", " ."));
+    }
+}
