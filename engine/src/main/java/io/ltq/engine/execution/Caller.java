@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.PodCredential;
 import org.jspecify.annotations.Nullable;
 

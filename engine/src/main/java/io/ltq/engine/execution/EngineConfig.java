@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.engine.traversal.LinkPriority;
 import java.time.Duration;
 
@@ -20,7 +19,11 @@ public record EngineConfig(
         long documentIndexCacheBytes,
         LinkPriority linkPriority) {
     public static final EngineConfig DEFAULT = new EngineConfig(
-            256L << 20, Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(30), 256L << 20, LinkPriority.FAIR_SHARE);
+            256L << 20,
+            Runtime.getRuntime().maxMemory() / 2,
+            Duration.ofSeconds(30),
+            256L << 20,
+            LinkPriority.FAIR_SHARE);
 
     /** About twice what a query retains after going through a hub of 200,000 links with the default budget. */
     private static final long BYTES_PER_EXPANSION_PERMIT = 128L << 20;

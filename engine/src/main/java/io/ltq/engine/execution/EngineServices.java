@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;

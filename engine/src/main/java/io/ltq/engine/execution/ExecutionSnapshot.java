@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.Outcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import java.util.Arrays;
@@ -18,8 +17,9 @@ record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingByte
     static final ExecutionSnapshot EMPTY = ofCounts(Map.of());
 
     static ExecutionSnapshot ofCounts(Map<Outcome, Integer> counts) {
-        int[] outcomeCounts =
-                Arrays.stream(Outcome.values()).mapToInt(outcome -> counts.getOrDefault(outcome, 0)).toArray();
+        int[] outcomeCounts = Arrays.stream(Outcome.values())
+                .mapToInt(outcome -> counts.getOrDefault(outcome, 0))
+                .toArray();
         return new ExecutionSnapshot(outcomeCounts, 0, 0);
     }
 

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.QueryForm;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;

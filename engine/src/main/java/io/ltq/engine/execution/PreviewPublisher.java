@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.rdf.TermDictionary;

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchContext;
 import java.util.Objects;
@@ -18,7 +17,8 @@ record QueryContext(
         QueryRequest request = query.getRequest();
         long startedAtNanos = timings.getStartedAtNanos();
         return new FetchContext(
-                Objects.requireNonNullElse(caller.user(), "anonymous " + state.getAccepted().id()),
+                Objects.requireNonNullElse(
+                        caller.user(), "anonymous " + state.getAccepted().id()),
                 caller.credential(),
                 startedAtNanos,
                 startedAtNanos + getTimeoutNanos(),

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
@@ -99,14 +98,17 @@ public final class QueryEngine {
 
     /** Resumes a query for {@code caller}, or cancels it if that is null. */
     private CompletableFuture<QueryHandle> takeOverQuery(List<byte[]> records, @Nullable Caller caller, QueryLog log) {
-        return CompletableFuture.completedFuture(records).thenComposeAsync(unused -> {
-            try {
-                return continueQuery(RecordReader.readRecords(records), caller, log);
-            } catch (RuntimeException e) {
-                log.close();
-                throw e;
-            }
-        }, backgroundPool);
+        return CompletableFuture.completedFuture(records)
+                .thenComposeAsync(
+                        unused -> {
+                            try {
+                                return continueQuery(RecordReader.readRecords(records), caller, log);
+                            } catch (RuntimeException e) {
+                                log.close();
+                                throw e;
+                            }
+                        },
+                        backgroundPool);
     }
 
     private CompletableFuture<QueryHandle> continueQuery(LoggedQuery logged, @Nullable Caller caller, QueryLog log) {

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.Completeness;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
@@ -53,7 +52,8 @@ final class QueryPipeline {
         timings = context.timings();
         dictionary = logged.dictionary();
         PreparedQuery query = context.query();
-        evaluator = query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
+        evaluator =
+                query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
         logged.rows().forEach(row -> evaluator.restoreRow(row.terms(), row.sortKey()));
         TraversalPlan plan = new TraversalPlan(
                 query.getRule(),
@@ -130,7 +130,9 @@ final class QueryPipeline {
                 context.state().getRows().getSize(),
                 snapshot.getCounts(),
                 documents.getReasonCounts(),
-                context.query().getSeeds().stream().filter(seed -> !documents.isSeedRead(seed)).toList(),
+                context.query().getSeeds().stream()
+                        .filter(seed -> !documents.isSeedRead(seed))
+                        .toList(),
                 evaluator.listUnmatchedPatterns());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)

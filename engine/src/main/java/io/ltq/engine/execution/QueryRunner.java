@@ -55,7 +55,8 @@ final class QueryRunner implements QueryState.Control {
         this.log = log;
         TimeSource timeSource = services.getTimeSource();
         state = new QueryState(logged);
-        scheduler = new SliceScheduler(services.queryThreads().get(), timeSource, this::runSlice, () -> stopQuery(null));
+        scheduler =
+                new SliceScheduler(services.queryThreads().get(), timeSource, this::runSlice, () -> stopQuery(null));
         committer = new ResultCommitter(log, state, logged.dictionary(), scheduler::wakeUp);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));
         account = new ResourceAccount(services.config(), services.statistics());
@@ -103,13 +104,18 @@ final class QueryRunner implements QueryState.Control {
             }
             return runPipeline(pipeline);
         } catch (RejectedExecutionException e) {
-            LOGGER.debug("Abandoning query {}: an executor has shut down", state.getAccepted().id(), e);
+            LOGGER.debug(
+                    "Abandoning query {}: an executor has shut down",
+                    state.getAccepted().id(),
+                    e);
             stopQuery(null);
         } catch (LtqException e) {
             failQuery(e.getCode(), e.getDetail());
         } catch (RuntimeException | Error e) {
             LOGGER.error("Query {} failed", state.getAccepted().id(), e);
-            failQuery(ErrorCode.INTERNAL_ERROR, "the engine failed with " + e.getClass().getName());
+            failQuery(
+                    ErrorCode.INTERNAL_ERROR,
+                    "the engine failed with " + e.getClass().getName());
         }
         return false;
     }
@@ -193,7 +199,10 @@ final class QueryRunner implements QueryState.Control {
         try (log) {
             releasePipeline();
         } catch (RuntimeException e) {
-            LOGGER.warn("Cannot release the resources of query {}", state.getAccepted().id(), e);
+            LOGGER.warn(
+                    "Cannot release the resources of query {}",
+                    state.getAccepted().id(),
+                    e);
         }
         account.close();
         state.publishStop(durableEnding);

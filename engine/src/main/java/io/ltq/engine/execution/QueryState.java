@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.ManifestEntry;
@@ -94,7 +93,9 @@ final class QueryState implements QueryHandle {
         control = null;
         preview = null;
         snapshot = ExecutionSnapshot.ofCounts(
-                newEnding != null && newEnding.event() instanceof QueryEvent.End end ? end.counts() : snapshot.getCounts());
+                newEnding != null && newEnding.event() instanceof QueryEvent.End end
+                        ? end.counts()
+                        : snapshot.getCounts());
         ending = newEnding;
         isAbandoned = newEnding == null;
         notifyListeners();
@@ -184,8 +185,12 @@ final class QueryState implements QueryHandle {
     @Override
     public long getRetainedBytes() {
         QueryEnding current = ending;
-        long headerBytes = (long) FIXED_BYTES + header.request().query().length() + header.planDescription().length();
-        int endingBytes = current == null ? 0 : current.manifest().length + current.executionDescription().length();
+        long headerBytes = (long) FIXED_BYTES
+                + header.request().query().length()
+                + header.planDescription().length();
+        int endingBytes = current == null
+                ? 0
+                : current.manifest().length + current.executionDescription().length();
         return headerBytes + rows.getRetainedBytes() + snapshot.workingBytes() + endingBytes;
     }
 
@@ -217,7 +222,8 @@ final class QueryState implements QueryHandle {
     private QueryEnding requireEnd() {
         QueryEnding current = ending;
         if (current == null) {
-            throw new LtqException(ErrorCode.NOT_FINISHED, "query " + header.accepted().id() + " has not ended");
+            throw new LtqException(
+                    ErrorCode.NOT_FINISHED, "query " + header.accepted().id() + " has not ended");
         }
         if (current.event() instanceof QueryEvent.Failure failure) {
             throw new LtqException(failure.code(), failure.detail());

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.engine.spi.TimeSource;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.evaluation.RowSink;
 import io.ltq.engine.rdf.TermDictionary;

@@ -72,11 +72,13 @@ final class RowTable {
     }
 
     synchronized long getRetainedBytes() {
-        return dictionary.getRetainedBytes() + (long) Integer.BYTES * (terms.elements().length + ranks.elements().length);
+        return dictionary.getRetainedBytes()
+                + (long) Integer.BYTES * (terms.elements().length + ranks.elements().length);
     }
 
     /** Decodes the row whose term ids start at index {@code start} of {@code terms}. */
-    static Map<String, RdfTerm> decodeBindings(List<String> variables, int[] terms, int start, TermDictionary dictionary) {
+    static Map<String, RdfTerm> decodeBindings(
+            List<String> variables, int[] terms, int start, TermDictionary dictionary) {
         Map<String, RdfTerm> bindings = new LinkedHashMap<>();
         for (int column = 0; column < variables.size(); column++) {
             if (terms[start + column] != NONE) {

@@ -1,6 +1,5 @@
 package io.ltq.engine.execution;
 
-
 import io.ltq.engine.spi.TimeSource;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,7 +34,10 @@ final class SliceScheduler {
      * @param rejectionHandler runs instead of all further slices if the executor has shut down
      */
     SliceScheduler(
-            ScheduledExecutorService executor, TimeSource timeSource, BooleanSupplier slice, Runnable rejectionHandler) {
+            ScheduledExecutorService executor,
+            TimeSource timeSource,
+            BooleanSupplier slice,
+            Runnable rejectionHandler) {
         this.executor = executor;
         this.timeSource = timeSource;
         this.slice = slice;
@@ -79,7 +81,8 @@ final class SliceScheduler {
         int servedCount = wakeUpCount.get();
         if (slice.getAsBoolean() || wakeUpCount.addAndGet(-servedCount) > 0) {
             try {
-                // An event loop drains tasks that resubmit themselves before it polls its sockets; timers wait for that.
+                // An event loop drains tasks that resubmit themselves before it polls its sockets; timers wait for
+                // that.
                 executor.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
             } catch (RejectedExecutionException e) {
                 rejectionHandler.run();

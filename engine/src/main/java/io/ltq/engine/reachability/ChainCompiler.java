@@ -1,6 +1,5 @@
 package io.ltq.engine.reachability;
 
-
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;

@@ -20,7 +20,9 @@ public record CompiledRule(List<String> seeds, Reachability reachability, LinkRu
             text.append(" within ").append(reachability.within());
         }
         List<String> lines = links.describeLinks();
-        lines.stream().limit(MAX_DESCRIBED_LINES).forEach(line -> text.append("\n  ").append(line));
+        lines.stream()
+                .limit(MAX_DESCRIBED_LINES)
+                .forEach(line -> text.append("\n  ").append(line));
         if (lines.size() > MAX_DESCRIBED_LINES) {
             text.append("\n  and ").append(lines.size() - MAX_DESCRIBED_LINES).append(" more");
         }

@@ -1,6 +1,5 @@
 package io.ltq.engine.reachability;
 
-
 import java.util.List;
 
 /** Decides which terms of the documents read are links. */

@@ -1,6 +1,5 @@
 package io.ltq.engine.reachability;
 
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

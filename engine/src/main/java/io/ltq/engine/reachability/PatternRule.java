@@ -1,6 +1,5 @@
 package io.ltq.engine.reachability;
 
-
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.ltq.engine.reachability;
 
-
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -117,8 +116,9 @@ final class QueryPatterns extends ElementVisitorBase {
 
     private void addValues(List<Binding> rows) {
         for (Binding row : rows) {
-            row.forEach((variable, value) ->
-                    variablesByValue.computeIfAbsent(value, unused -> new LinkedHashSet<>()).add(variable));
+            row.forEach((variable, value) -> variablesByValue
+                    .computeIfAbsent(value, unused -> new LinkedHashSet<>())
+                    .add(variable));
         }
     }
 }

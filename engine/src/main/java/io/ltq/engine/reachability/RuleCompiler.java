@@ -126,7 +126,9 @@ public final class RuleCompiler {
     }
 
     private static long countCharacters(String text, String characters) {
-        return text.chars().filter(character -> characters.indexOf(character) >= 0).count();
+        return text.chars()
+                .filter(character -> characters.indexOf(character) >= 0)
+                .count();
     }
 
     private static void requireAtMost(String field, long count, int limit, String unit) {

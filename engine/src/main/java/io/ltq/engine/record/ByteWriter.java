@@ -25,8 +25,12 @@ final class ByteWriter {
         int baseOffset = dictionary.getOffset(baseTerm);
         int offset = dictionary.getOffset(term);
         int mismatchIndex = Arrays.mismatch(
-                dictionary.getArray(baseTerm), baseOffset, baseOffset + dictionary.getLength(baseTerm),
-                dictionary.getArray(term), offset, offset + dictionary.getLength(term));
+                dictionary.getArray(baseTerm),
+                baseOffset,
+                baseOffset + dictionary.getLength(baseTerm),
+                dictionary.getArray(term),
+                offset,
+                offset + dictionary.getLength(term));
         return mismatchIndex < 0 ? dictionary.getLength(term) : mismatchIndex;
     }
 

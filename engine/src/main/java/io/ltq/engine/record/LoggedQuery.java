@@ -1,6 +1,5 @@
 package io.ltq.engine.record;
 
-
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import java.util.List;

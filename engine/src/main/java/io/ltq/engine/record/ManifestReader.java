@@ -54,10 +54,12 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
         if (outcome instanceof DocumentOutcome.Read read) {
             String sha256 = HexFormat.of().formatHex(read.sha256());
             String fetchedAt = Instant.ofEpochMilli(read.fetchedAtMillis()).toString();
-            return new ManifestEntry(url, kind, discoveredFrom, sha256, read.access(), fetchedAt, null, null, null, null);
+            return new ManifestEntry(
+                    url, kind, discoveredFrom, sha256, read.access(), fetchedAt, null, null, null, null);
         }
         if (outcome instanceof DocumentOutcome.Redirected redirect) {
-            return new ManifestEntry(url, kind, discoveredFrom, null, null, null, redirect.location(), null, null, null);
+            return new ManifestEntry(
+                    url, kind, discoveredFrom, null, null, null, redirect.location(), null, null, null);
         }
         DocumentOutcome.Unread unread = (DocumentOutcome.Unread) outcome;
         Integer httpStatus = unread.httpStatus() == 0 ? null : unread.httpStatus();

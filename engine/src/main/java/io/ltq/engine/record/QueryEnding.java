@@ -1,6 +1,5 @@
 package io.ltq.engine.record;
 
-
 import io.ltq.api.QueryEvent;
 
 /**

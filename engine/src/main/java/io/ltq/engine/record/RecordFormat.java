@@ -1,7 +1,5 @@
 package io.ltq.engine.record;
 
-
-
 /** The version and the item tags of the log format. A change to any layout requires a new version. */
 final class RecordFormat {
     static final int VERSION = 1;

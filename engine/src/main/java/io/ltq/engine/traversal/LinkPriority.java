@@ -1,7 +1,5 @@
 package io.ltq.engine.traversal;
 
-
-
 /** The order in which links are fetched. It decides what a query reads when its budget or deadline is reached. */
 public enum LinkPriority {
     /**

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal;
 
-
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;

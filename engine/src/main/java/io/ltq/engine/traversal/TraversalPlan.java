@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal;
 
-
 import io.ltq.engine.reachability.CompiledRule;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.traversal.frontier.FairShareFrontier;

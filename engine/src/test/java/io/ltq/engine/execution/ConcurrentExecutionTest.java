@@ -10,14 +10,14 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.api.AfterEach;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Real threads, for the wake-up protocol and memory visibility that the simulated scheduler cannot exercise. */
@@ -33,11 +33,14 @@ class ConcurrentExecutionTest {
 
     @Test
     void losesNoResultOnMultiThreadedExecutor() throws Exception {
-        QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, this::openSession, TimeSource.SYSTEM, () -> pool, pool);
-        PreparedQuery prepared = engine.prepareQuery(
-                Simulation.createRequest("SELECT * { <1> :child* ?node }").setTimeoutMs(600_000).build());
+        QueryEngine engine =
+                new QueryEngine(EngineConfig.DEFAULT, this::openSession, TimeSource.SYSTEM, () -> pool, pool);
+        PreparedQuery prepared = engine.prepareQuery(Simulation.createRequest("SELECT * { <1> :child* ?node }")
+                .setTimeoutMs(600_000)
+                .build());
         List<CompletableFuture<QueryHandle>> acceptances = IntStream.range(0, 30)
-                .mapToObj(index -> engine.startQuery(prepared, "query-" + index, Caller.ANONYMOUS, new DiscardingLog(pool)))
+                .mapToObj(index ->
+                        engine.startQuery(prepared, "query-" + index, Caller.ANONYMOUS, new DiscardingLog(pool)))
                 .toList();
         for (CompletableFuture<QueryHandle> acceptance : acceptances) {
             QueryHandle query = acceptance.get(2, TimeUnit.MINUTES);
@@ -49,10 +52,13 @@ class ConcurrentExecutionTest {
 
     @Test
     void rejectsQueryAfterExecutorShutdown() {
-        QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, this::openSession, TimeSource.SYSTEM, () -> pool, pool);
-        PreparedQuery prepared = engine.prepareQuery(Simulation.createRequest("ASK { <1> :child ?node }").build());
+        QueryEngine engine =
+                new QueryEngine(EngineConfig.DEFAULT, this::openSession, TimeSource.SYSTEM, () -> pool, pool);
+        PreparedQuery prepared = engine.prepareQuery(
+                Simulation.createRequest("ASK { <1> :child ?node }").build());
         pool.shutdown();
-        assertThat(engine.startQuery(prepared, "query-1", Caller.ANONYMOUS, new DiscardingLog(pool))).isCompletedExceptionally();
+        assertThat(engine.startQuery(prepared, "query-1", Caller.ANONYMOUS, new DiscardingLog(pool)))
+                .isCompletedExceptionally();
         assertThat(engine.getStatistics().getRunningQueryCount()).isZero();
     }
 
@@ -62,7 +68,9 @@ class ConcurrentExecutionTest {
             @Override
             public void requestDocument(int requestId, String url) {
                 int node = Integer.parseInt(url.substring(SimulatedWeb.ORIGIN.length()));
-                String turtle = 2 * node > DOCUMENT_COUNT ? "" : "<%d> :child <%d>, <%d> .".formatted(node, 2 * node, 2 * node + 1);
+                String turtle = 2 * node > DOCUMENT_COUNT
+                        ? ""
+                        : "<%d> :child <%d>, <%d> .".formatted(node, 2 * node, 2 * node + 1);
                 pool.execute(() -> listener.onResult(requestId, SimulatedWeb.createTurtle(turtle)));
             }
 

@@ -28,8 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueryLifeCycleTest {
     private static final String NAMES_QUERY = "SELECT ?name { <me> :follows ?f . ?f :name ?name }";
 
-    private final Simulation simulation =
-            new Simulation(new EngineConfig(4L << 20, 1L << 30, Duration.ofMinutes(1), 1L << 20, LinkPriority.FAIR_SHARE));
+    private final Simulation simulation = new Simulation(
+            new EngineConfig(4L << 20, 1L << 30, Duration.ofMinutes(1), 1L << 20, LinkPriority.FAIR_SHARE));
     private final SimulatedWeb web = simulation.getWeb();
     private final SimulatedScheduler scheduler = simulation.getScheduler();
     private final SimulatedLog log = simulation.createLog();
@@ -62,7 +62,13 @@ class QueryLifeCycleTest {
         assertThat(scheduler.getElapsedMillis()).isEqualTo(20);
         assertThat(query.getPreview().rows()).containsExactly(Map.of("name", RdfTerm.ofLiteral("Fast", null, null)));
         assertThat(query.getRowCount()).isZero();
-        assertThat(simulation.finishQuery(query).getRow(0).bindings().get("name").value()).isEqualTo("Slow");
+        assertThat(simulation
+                        .finishQuery(query)
+                        .getRow(0)
+                        .bindings()
+                        .get("name")
+                        .value())
+                .isEqualTo("Slow");
     }
 
     @ParameterizedTest
@@ -92,14 +98,19 @@ class QueryLifeCycleTest {
     @CsvSource({"0, deadline, 1003", "500, deadline, 1503", "1500, read, 2016"})
     void faultDelayExtendsDeadline(int faultDelayMillis, String expectedOutcome, long maxElapsedMillis) {
         web.setFaultDelay(Duration.ofMillis(faultDelayMillis));
-        QueryHandle query = simulation.runQuery(Simulation.createRequest(NAMES_QUERY).setTimeoutMs(1_000));
+        QueryHandle query =
+                simulation.runQuery(Simulation.createRequest(NAMES_QUERY).setTimeoutMs(1_000));
         assertThat(Simulation.summarizeManifest(query)).containsEntry("slow", expectedOutcome);
         assertThat(scheduler.getElapsedMillis()).isBetween(maxElapsedMillis - 3, maxElapsedMillis);
     }
 
     @Test
     void crossProductFailsDurablyAtMemoryLimit() {
-        web.putTurtle("me", IntStream.range(0, 500).mapToObj(value -> "<me> :n " + value + " . ").collect(Collectors.joining()));
+        web.putTurtle(
+                "me",
+                IntStream.range(0, 500)
+                        .mapToObj(value -> "<me> :n " + value + " . ")
+                        .collect(Collectors.joining()));
         QueryHandle query = startQuery("SELECT * { <me> :n ?a, ?b, ?c }");
         simulation.awaitResult(query.getStopFuture());
         assertFailed(query, ErrorCode.MEMORY_LIMIT_EXCEEDED);
@@ -122,7 +133,8 @@ class QueryLifeCycleTest {
         };
         EngineConfig config = new EngineConfig(1L << 30, 1L << 30, Duration.ofMillis(3), 1, LinkPriority.FAIR_SHARE);
         QueryEngine engine = new QueryEngine(config, web, advancingClock, () -> scheduler, scheduler);
-        PreparedQuery prepared = engine.prepareQuery(Simulation.createRequest(NAMES_QUERY).build());
+        PreparedQuery prepared =
+                engine.prepareQuery(Simulation.createRequest(NAMES_QUERY).build());
         QueryHandle query = simulation.awaitResult(engine.startQuery(prepared, "query-1", Caller.ANONYMOUS, log));
         simulation.awaitResult(query.getStopFuture());
         assertFailed(query, ErrorCode.CPU_LIMIT_EXCEEDED);
@@ -133,7 +145,8 @@ class QueryLifeCycleTest {
         log.setCrash(0, false);
         assertThatThrownBy(() -> startQuery(NAMES_QUERY))
                 .cause()
-                .isInstanceOfSatisfying(LtqException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+                .isInstanceOfSatisfying(
+                        LtqException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
         assertThat(log.isClosed()).isTrue();
     }
 
@@ -143,7 +156,9 @@ class QueryLifeCycleTest {
 
     private void assertFailed(QueryHandle query, ErrorCode expectedCode) {
         assertThat(query.getTerminalEvent())
-                .isInstanceOfSatisfying(QueryEvent.Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+                .isInstanceOfSatisfying(
+                        QueryEvent.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
         QueryHandle logged = QueryEngine.readQuery(log.getRecords());
         assertThat(logged.getTerminalEvent()).isEqualTo(query.getTerminalEvent());
         assertThat(logged.getRowCount()).isEqualTo(query.getRowCount());

@@ -49,7 +49,10 @@ class RandomizedExecutionTest {
             try {
                 test.accept(seed);
             } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError("seed " + seed + ", " + new RandomScenario(seed).getRequest().build(), e);
+                throw new AssertionError(
+                        "seed " + seed + ", "
+                                + new RandomScenario(seed).getRequest().build(),
+                        e);
             }
         }
     }
@@ -83,7 +86,8 @@ class RandomizedExecutionTest {
         for (int position : crashPositions) {
             log.setCrash(position / 2, position % 2 == 1);
             CompletableFuture<QueryHandle> acceptance = log.getRecords().isEmpty()
-                    ? engine.startQuery(engine.prepareQuery(scenario.getRequest().build()), "query-1", Caller.ANONYMOUS, log)
+                    ? engine.startQuery(
+                            engine.prepareQuery(scenario.getRequest().build()), "query-1", Caller.ANONYMOUS, log)
                     : engine.resumeQuery(log.getRecords(), Caller.ANONYMOUS, log);
             simulation.getScheduler().runUntil(log::isClosed);
             acceptance.thenAccept(query -> publishedRows.addAll(Simulation.listRows(query)));

@@ -37,7 +37,8 @@ class RecoveryTest {
 
     @Test
     void requestsOnlyUnpinnedDocumentsWithNewTimeoutAndSameNow() {
-        SimulatedLog log = interruptQuery(Simulation.createRequest("SELECT (NOW() AS ?now) { <me> :follows ?f . ?f :name ?name }"));
+        SimulatedLog log = interruptQuery(
+                Simulation.createRequest("SELECT (NOW() AS ?now) { <me> :follows ?f . ?f :name ?name }"));
         QueryHandle query = simulation.resumeQuery(log);
         simulation.awaitResult(query.getStopFuture());
         assertThat(web.getRequestedPaths()).containsExactly("slow");
@@ -54,19 +55,24 @@ class RecoveryTest {
         SimulatedLog log = interruptQuery(Simulation.createRequest("SELECT * { ?f :name ?name }")
                 .setSeeds(List.of(SimulatedWeb.ORIGIN + "me"))
                 .setReachability(Reachability.ofPath(":short|:long/:next/:item")));
-        List.of("me", "alias", "middle", "list", "fast").forEach(path -> web.putResponse(path, new FetchResult.Absent(404)));
-        assertThat(simulation.finishQuery(simulation.resumeQuery(log)).getRowCount()).isEqualTo(2);
+        List.of("me", "alias", "middle", "list", "fast")
+                .forEach(path -> web.putResponse(path, new FetchResult.Absent(404)));
+        assertThat(simulation.finishQuery(simulation.resumeQuery(log)).getRowCount())
+                .isEqualTo(2);
         assertThat(web.getRequestedPaths()).containsExactly("slow");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, IndexedDocument.MIN_BODY_BYTES})
     void pinnedDocumentKeepsLinksAndBlankNodesForLaterStates(int paddingBytes) {
-        web.putTurtle("fast", "<fast> :name _:b0 . _:b0 :text 1 . <fast#late> :name <late> ." + " ".repeat(paddingBytes));
+        web.putTurtle(
+                "fast", "<fast> :name _:b0 . _:b0 :text 1 . <fast#late> :name <late> ." + " ".repeat(paddingBytes));
         web.putTurtle("slow", "<slow> :name _:b0 ; :follows <fast#late> . _:b0 :text 2 .");
         web.putTurtle("late", "<late> :text 3 .");
-        SimulatedLog log = interruptQuery(Simulation.createRequest("SELECT * { <me> :follows+ ?f . ?f :name ?name . ?name :text ?text }"));
-        assertThat(simulation.finishQuery(simulation.resumeQuery(log)).getRowCount()).isEqualTo(3);
+        SimulatedLog log = interruptQuery(
+                Simulation.createRequest("SELECT * { <me> :follows+ ?f . ?f :name ?name . ?name :text ?text }"));
+        assertThat(simulation.finishQuery(simulation.resumeQuery(log)).getRowCount())
+                .isEqualTo(3);
     }
 
     @Test
@@ -81,20 +87,26 @@ class RecoveryTest {
     @Test
     void refusesResumeByAnotherUser() {
         SimulatedLog log = interruptQuery(Simulation.createRequest(NAMES_QUERY));
-        assertThatThrownBy(() -> simulation.awaitResult(engine.resumeQuery(log.getRecords(), new Caller("other", null), log)))
+        assertThatThrownBy(() ->
+                        simulation.awaitResult(engine.resumeQuery(log.getRecords(), new Caller("other", null), log)))
                 .cause()
-                .isInstanceOfSatisfying(LtqException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.QUERY_NOT_FOUND));
+                .isInstanceOfSatisfying(
+                        LtqException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.QUERY_NOT_FOUND));
         assertThat(log.isClosed()).isTrue();
     }
 
     @Test
     void logsThatCredentialIsRequiredButNotItsValue() {
         PodCredential credential = new PodCredential.Bearer("test-token-value");
-        PreparedQuery prepared = engine.prepareQuery(Simulation.createRequest(NAMES_QUERY).setPodCredential(credential).build());
+        PreparedQuery prepared = engine.prepareQuery(Simulation.createRequest(NAMES_QUERY)
+                .setPodCredential(credential)
+                .build());
         SimulatedLog log = simulation.createLog();
-        simulation.finishQuery(simulation.awaitResult(engine.startQuery(prepared, "query-1", new Caller("user", credential), log)));
+        simulation.finishQuery(
+                simulation.awaitResult(engine.startQuery(prepared, "query-1", new Caller("user", credential), log)));
         assertThat(log.getRecords()).noneMatch(record -> new String(record, UTF_8).contains("test-token-value"));
-        assertThat(QueryEngine.readQuery(log.getRecords()).requiresPodCredential()).isTrue();
+        assertThat(QueryEngine.readQuery(log.getRecords()).requiresPodCredential())
+                .isTrue();
     }
 
     /** Abandons a query after one second, when it has one row, and returns the log for its successor. */

@@ -49,7 +49,8 @@ class ReachabilityRulesTest {
     void walksDocumentAgainInLaterStateWithoutSecondRequest() {
         web.putTurtle("a", "<a> :p <b> ; :r <c> .");
         web.putTurtle("b", "<b> :q <a> .");
-        simulation.runQuery(Simulation.createRequest("SELECT * { <a> :r ?x }").setReachability(Reachability.ofPath(":p/:q/:r")));
+        simulation.runQuery(
+                Simulation.createRequest("SELECT * { <a> :r ?x }").setReachability(Reachability.ofPath(":p/:q/:r")));
         assertThat(web.getRequestedPaths()).containsExactly("a", "b", "c");
     }
 
@@ -58,13 +59,15 @@ class ReachabilityRulesTest {
         web.putTurtle("a", "<a> :p <b>, <third> . <b> :q <from-supplier> .");
         web.putTurtle("b", "<b> :q <from-own> .");
         web.putTurtle("third", "<b> :q <from-third> .");
-        simulation.runQuery(Simulation.createRequest("SELECT * { <a> :p ?x }").setReachability(Reachability.ofPath(":p/:q")));
+        simulation.runQuery(
+                Simulation.createRequest("SELECT * { <a> :p ?x }").setReachability(Reachability.ofPath(":p/:q")));
         assertThat(web.getRequestedPaths()).containsExactlyInAnyOrder("a", "b", "third", "from-supplier", "from-own");
     }
 
     @Test
     void solidRuleFollowsStorageOfSeedContainersAndTypeIndexes() {
-        String prefixes = "PREFIX pim: <http://www.w3.org/ns/pim/space#> PREFIX solid: <http://www.w3.org/ns/solid/terms#> ";
+        String prefixes =
+                "PREFIX pim: <http://www.w3.org/ns/pim/space#> PREFIX solid: <http://www.w3.org/ns/solid/terms#> ";
         web.putTurtle("card", prefixes + """
                 <card#me> pim:storage <root/> ; solid:publicTypeIndex <index> ; :unused <other> ;
                     <http://www.w3.org/2000/01/rdf-schema#seeAlso> <extra> .
@@ -89,10 +92,12 @@ class ReachabilityRulesTest {
 
     @Test
     void defaultRuleIsMatchWhereNoSeedOccursInQuery() {
-        QueryRequest.Builder request = Simulation.createRequest("SELECT * { ?s :p ?o }").setSeeds(List.of(SimulatedWeb.ORIGIN));
+        QueryRequest.Builder request =
+                Simulation.createRequest("SELECT * { ?s :p ?o }").setSeeds(List.of(SimulatedWeb.ORIGIN));
         assertThat(prepareQuery(request).getReachability()).isEqualTo(Reachability.ofRule(Reachability.Rule.MATCH));
         List<String> within = List.of(SimulatedWeb.ORIGIN);
-        assertThat(prepareQuery(request.setReachability(new Reachability(null, null, within))).getReachability())
+        assertThat(prepareQuery(request.setReachability(new Reachability(null, null, within)))
+                        .getReachability())
                 .isEqualTo(new Reachability(Reachability.Rule.MATCH, null, within));
     }
 
@@ -145,6 +150,7 @@ class ReachabilityRulesTest {
     private void assertRejected(QueryRequest.Builder request, ErrorCode expectedCode, String expectedText) {
         assertThatThrownBy(() -> prepareQuery(request))
                 .hasMessageContaining(expectedText)
-                .isInstanceOfSatisfying(LtqException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+                .isInstanceOfSatisfying(
+                        LtqException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
     }
 }

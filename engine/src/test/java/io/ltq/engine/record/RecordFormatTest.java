@@ -34,7 +34,9 @@ class RecordFormatTest {
 
         ByteReader input = new ByteReader(output.takeBytes());
         OutcomeCodec decoder = new OutcomeCodec();
-        outcomes.forEach(expected -> assertThat(decoder.readOutcome(input)).usingRecursiveComparison().isEqualTo(expected));
+        outcomes.forEach(expected -> assertThat(decoder.readOutcome(input))
+                .usingRecursiveComparison()
+                .isEqualTo(expected));
         assertThat(input.hasRemaining()).isFalse();
     }
 

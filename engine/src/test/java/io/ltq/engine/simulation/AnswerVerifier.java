@@ -39,10 +39,16 @@ final class AnswerVerifier {
     private AnswerVerifier(QueryHandle handle, SimulatedWeb web) {
         this.handle = handle;
         handle.iterateManifest().forEachRemaining(entry -> {
-            assertThat(entries.put(entry.url(), entry)).as("second entry for a URL").isNull();
+            assertThat(entries.put(entry.url(), entry))
+                    .as("second entry for a URL")
+                    .isNull();
             if (entry.outcome() == Outcome.READ) {
                 String body = new String(web.getServedVersion(entry).body(), UTF_8);
-                graphs.put(entry.url(), RDFParser.fromString(body, Lang.TURTLE).base(entry.url()).toGraph());
+                graphs.put(
+                        entry.url(),
+                        RDFParser.fromString(body, Lang.TURTLE)
+                                .base(entry.url())
+                                .toGraph());
             }
         });
     }
@@ -61,16 +67,23 @@ final class AnswerVerifier {
                 .as("closure of the rule")
                 .isEqualTo(new NaiveClosure(handle.getAccepted(), query, entries, graphs).computeUrls());
         for (Outcome outcome : Outcome.values()) {
-            long expectedCount = entries.values().stream().filter(entry -> entry.outcome() == outcome).count();
+            long expectedCount = entries.values().stream()
+                    .filter(entry -> entry.outcome() == outcome)
+                    .count();
             assertThat(end.counts()).containsEntry(outcome, (int) expectedCount);
         }
         int skippedCount = end.counts().get(Outcome.SKIPPED);
-        assertThat(entries.size() - skippedCount).isLessThanOrEqualTo(handle.getRequest().maxDocuments());
-        assertThat(end.status() == Completeness.COMPLETE).isEqualTo(skippedCount + end.counts().get(Outcome.FAILED) == 0);
-        Set<String> seedUrls =
-                handle.getAccepted().seeds().stream().map(NaiveClosure::removeFragment).collect(Collectors.toSet());
-        assertThat(entries.values()).allMatch(entry ->
-                seedUrls.contains(entry.url()) ? entry.discoveredFrom() == null : entries.containsKey(entry.discoveredFrom()));
+        assertThat(entries.size() - skippedCount)
+                .isLessThanOrEqualTo(handle.getRequest().maxDocuments());
+        assertThat(end.status() == Completeness.COMPLETE)
+                .isEqualTo(skippedCount + end.counts().get(Outcome.FAILED) == 0);
+        Set<String> seedUrls = handle.getAccepted().seeds().stream()
+                .map(NaiveClosure::removeFragment)
+                .collect(Collectors.toSet());
+        assertThat(entries.values())
+                .allMatch(entry -> seedUrls.contains(entry.url())
+                        ? entry.discoveredFrom() == null
+                        : entries.containsKey(entry.discoveredFrom()));
     }
 
     /** Queries with ORDER BY must order their rows totally, so that only one sequence is right. */
@@ -79,7 +92,8 @@ final class AnswerVerifier {
                 .mapToObj(offset -> eraseBlankNodeLabels(handle.getRow(offset).bindings()))
                 .toList();
         if (query.isAskType()) {
-            assertThat(actualRows).hasSize(QueryExec.dataset(buildDataset()).query(query).ask() ? 1 : 0);
+            assertThat(actualRows)
+                    .hasSize(QueryExec.dataset(buildDataset()).query(query).ask() ? 1 : 0);
         } else if (query.hasOrderBy()) {
             assertThat(actualRows).isEqualTo(evaluateQuery(query));
         } else {
@@ -95,7 +109,8 @@ final class AnswerVerifier {
 
     private List<Map<String, RdfTerm>> evaluateQuery(Query query) {
         List<Map<String, RdfTerm>> rows = new ArrayList<>();
-        try (QueryExec execution = QueryExec.dataset(buildDataset()).query(query).build()) {
+        try (QueryExec execution =
+                QueryExec.dataset(buildDataset()).query(query).build()) {
             execution.select().forEachRemaining(binding -> {
                 Map<String, RdfTerm> row = new HashMap<>();
                 for (Var variable : query.getProjectVars()) {

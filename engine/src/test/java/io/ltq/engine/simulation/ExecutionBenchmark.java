@@ -1,6 +1,5 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.Caller;
 import io.ltq.engine.execution.EngineConfig;
@@ -40,8 +39,11 @@ public final class ExecutionBenchmark {
         SimulatedLog log = new SimulatedLog(scheduler, List.of());
         // Tasks are ordered by the simulated clock, but the engine times its slices with the real one.
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, web, TimeSource.SYSTEM, () -> scheduler, scheduler);
-        QueryRequest request = Simulation.createRequest("SELECT * { " + SocialWorld.PATTERNS + " }").setTimeoutMs(3_600_000).build();
-        CompletableFuture<QueryHandle> acceptance = engine.startQuery(engine.prepareQuery(request), "query-1", Caller.ANONYMOUS, log);
+        QueryRequest request = Simulation.createRequest("SELECT * { " + SocialWorld.PATTERNS + " }")
+                .setTimeoutMs(3_600_000)
+                .build();
+        CompletableFuture<QueryHandle> acceptance =
+                engine.startQuery(engine.prepareQuery(request), "query-1", Caller.ANONYMOUS, log);
 
         EngineStatistics statistics = engine.getStatistics();
         AtomicLong peakBytes = new AtomicLong();
@@ -49,7 +51,8 @@ public final class ExecutionBenchmark {
         AtomicLong maxSliceNanos = new AtomicLong();
         scheduler.runUntil(() -> {
             peakBytes.accumulateAndGet(statistics.getRetainedBytes(), Math::max);
-            maxSliceNanos.accumulateAndGet(statistics.getCpuNanos() - cpuNanos.getAndSet(statistics.getCpuNanos()), Math::max);
+            maxSliceNanos.accumulateAndGet(
+                    statistics.getCpuNanos() - cpuNanos.getAndSet(statistics.getCpuNanos()), Math::max);
             return log.isClosed();
         });
         QueryHandle query = acceptance.join();
@@ -63,6 +66,8 @@ public final class ExecutionBenchmark {
                         query.getRetainedBytes(),
                         log.getByteCount(),
                         log.getRecords().size(),
-                        query.getExplanation().substring(query.getExplanation().lastIndexOf("CPU: ")).strip());
+                        query.getExplanation()
+                                .substring(query.getExplanation().lastIndexOf("CPU: "))
+                                .strip());
     }
 }

@@ -1,6 +1,5 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.traversal.LinkPriority;
 import java.util.ArrayList;
@@ -35,9 +34,12 @@ public final class LinkPriorityBenchmark {
         System.out.println("| scenario | priority | rows | friends' rows | 50% of rows, ms | 90%, ms | end, ms |");
         for (Scenario scenario : SCENARIOS) {
             for (LinkPriority priority : LinkPriority.values()) {
-                List<long[]> runs = IntStream.range(0, SEED_COUNT).mapToObj(seed -> measureRun(scenario, priority, seed)).toList();
+                List<long[]> runs = IntStream.range(0, SEED_COUNT)
+                        .mapToObj(seed -> measureRun(scenario, priority, seed))
+                        .toList();
                 String means = IntStream.range(0, runs.get(0).length)
-                        .mapToObj(column -> Long.toString(runs.stream().mapToLong(run -> run[column]).sum() / SEED_COUNT))
+                        .mapToObj(column -> Long.toString(
+                                runs.stream().mapToLong(run -> run[column]).sum() / SEED_COUNT))
                         .collect(Collectors.joining(" | "));
                 System.out.printf("| %s | %s | %s |%n", scenario.name(), priority, means);
             }
@@ -51,8 +53,10 @@ public final class LinkPriorityBenchmark {
         AtomicLong lastSendNanos = new AtomicLong();
         simulation.getWeb().setGenerator(world::getResponse);
         simulation.getWeb().setDelayMillis(path -> {
-            lastSendNanos.set(Math.max(scheduler.getNanos(), lastSendNanos.get() + 1_000_000_000L / scenario.requestsPerSecond()));
-            return (int) TimeUnit.NANOSECONDS.toMillis(lastSendNanos.get() - scheduler.getNanos()) + world.getDelayMillis(path);
+            lastSendNanos.set(Math.max(
+                    scheduler.getNanos(), lastSendNanos.get() + 1_000_000_000L / scenario.requestsPerSecond()));
+            return (int) TimeUnit.NANOSECONDS.toMillis(lastSendNanos.get() - scheduler.getNanos())
+                    + world.getDelayMillis(path);
         });
         QueryHandle query = simulation.startQuery(
                 Simulation.createRequest("SELECT * { " + SocialWorld.PATTERNS + " }")
@@ -60,13 +64,18 @@ public final class LinkPriorityBenchmark {
                         .setTimeoutMs(scenario.timeoutMs()),
                 simulation.createLog());
         List<Long> rowTimes = new ArrayList<>();
-        query.addListener(() -> rowTimes.addAll(Collections.nCopies(query.getRowCount() - rowTimes.size(), scheduler.getElapsedMillis())));
+        query.addListener(() -> rowTimes.addAll(
+                Collections.nCopies(query.getRowCount() - rowTimes.size(), scheduler.getElapsedMillis())));
         simulation.awaitResult(query.getStopFuture());
         long friendRowCount = Simulation.listRows(query).stream()
                 .filter(row -> row.bindings().get("friend").value().endsWith("/card"))
                 .count();
         return new long[] {
-            rowTimes.size(), friendRowCount, getPercentile(rowTimes, 50), getPercentile(rowTimes, 90), scheduler.getElapsedMillis()
+            rowTimes.size(),
+            friendRowCount,
+            getPercentile(rowTimes, 50),
+            getPercentile(rowTimes, 90),
+            scheduler.getElapsedMillis()
         };
     }
 

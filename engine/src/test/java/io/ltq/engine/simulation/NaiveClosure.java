@@ -1,15 +1,8 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reachability;
-import org.apache.jena.sparql.algebra.Algebra;
-import org.apache.jena.sparql.algebra.OpVisitorBase;
-import org.apache.jena.sparql.algebra.op.OpBGP;
-import org.apache.jena.sparql.algebra.op.OpPath;
-import org.apache.jena.sparql.algebra.walker.Walker;
-import org.apache.jena.sparql.expr.ExprVisitorBase;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +16,13 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
+import org.apache.jena.sparql.algebra.Algebra;
+import org.apache.jena.sparql.algebra.OpVisitorBase;
+import org.apache.jena.sparql.algebra.op.OpBGP;
+import org.apache.jena.sparql.algebra.op.OpPath;
+import org.apache.jena.sparql.algebra.walker.Walker;
 import org.apache.jena.sparql.core.TriplePath;
+import org.apache.jena.sparql.expr.ExprVisitorBase;
 import org.apache.jena.sparql.path.P_Alt;
 import org.apache.jena.sparql.path.P_Inverse;
 import org.apache.jena.sparql.path.P_Link;
@@ -49,23 +48,27 @@ final class NaiveClosure {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
     private final Set<String> reachedUrls = new HashSet<>();
 
-    NaiveClosure(QueryEvent.Accepted accepted, Query query, Map<String, ManifestEntry> entries, Map<String, Graph> graphs) {
+    NaiveClosure(
+            QueryEvent.Accepted accepted, Query query, Map<String, ManifestEntry> entries, Map<String, Graph> graphs) {
         seeds = accepted.seeds().stream().map(NodeFactory::createURI).toList();
         rule = accepted.reachability();
         this.query = query;
         this.entries = entries;
         this.graphs = graphs;
-        Walker.walk(Algebra.compile(query), new OpVisitorBase() {
-            @Override
-            public void visit(OpBGP operator) {
-                operator.getPattern().forEach(triple -> patterns.add(new TriplePath(triple)));
-            }
+        Walker.walk(
+                Algebra.compile(query),
+                new OpVisitorBase() {
+                    @Override
+                    public void visit(OpBGP operator) {
+                        operator.getPattern().forEach(triple -> patterns.add(new TriplePath(triple)));
+                    }
 
-            @Override
-            public void visit(OpPath operator) {
-                patterns.add(operator.getTriplePath());
-            }
-        }, new ExprVisitorBase());
+                    @Override
+                    public void visit(OpPath operator) {
+                        patterns.add(operator.getTriplePath());
+                    }
+                },
+                new ExprVisitorBase());
     }
 
     static String removeFragment(String iri) {
@@ -110,7 +113,8 @@ final class NaiveClosure {
     }
 
     private static boolean unifyTerm(Node patternTerm, Node term, Map<Node, Node> bindings) {
-        return term.equals(patternTerm.isVariable() ? bindings.computeIfAbsent(patternTerm, unused -> term) : patternTerm);
+        return term.equals(
+                patternTerm.isVariable() ? bindings.computeIfAbsent(patternTerm, unused -> term) : patternTerm);
     }
 
     private static boolean usesPredicate(Path path, Node predicate) {
@@ -134,9 +138,10 @@ final class NaiveClosure {
                 if (!source.equals(end) || used.contains(pattern) || used.contains(target)) {
                     continue;
                 }
-                Set<Position> targets = pattern.isTriple() && pattern.getPredicate().isVariable()
-                        ? walkStep(predicate -> true, isInverse, positions)
-                        : walkPath(pattern.getPath(), isInverse, positions);
+                Set<Position> targets =
+                        pattern.isTriple() && pattern.getPredicate().isVariable()
+                                ? walkStep(predicate -> true, isInverse, positions)
+                                : walkPath(pattern.getPath(), isInverse, positions);
                 if (target.isVariable()) {
                     walkChains(target, targets, mergeSets(used, Set.of(pattern, target)));
                 }
@@ -176,7 +181,8 @@ final class NaiveClosure {
             for (String url : Arrays.asList(position.supplierUrl(), reachDocument(position.term()))) {
                 graphs.getOrDefault(url, Graph.emptyGraph).stream(subject, Node.ANY, object)
                         .filter(triple -> predicates.test(triple.getPredicate()))
-                        .forEach(triple -> targets.add(new Position(isInverse ? triple.getSubject() : triple.getObject(), url)));
+                        .forEach(triple ->
+                                targets.add(new Position(isInverse ? triple.getSubject() : triple.getObject(), url)));
             }
         }
         return targets;

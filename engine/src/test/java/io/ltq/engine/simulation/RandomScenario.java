@@ -1,6 +1,5 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
@@ -64,7 +63,8 @@ public final class RandomScenario {
     }
 
     private String generateQuery() {
-        return chooseElement(QUERY_TEMPLATES).chars()
+        return chooseElement(QUERY_TEMPLATES)
+                .chars()
                 .mapToObj(character -> switch (character) {
                     case 'P' -> chooseElement(PREDICATES);
                     case 'W' -> generatePath(2);
@@ -74,11 +74,13 @@ public final class RandomScenario {
     }
 
     private Reachability generateRule() {
-        List<String> within = random.nextInt(6) == 0 ? List.of(SimulatedWeb.ORIGIN + "d1", SimulatedWeb.ORIGIN + "d2") : null;
+        List<String> within =
+                random.nextInt(6) == 0 ? List.of(SimulatedWeb.ORIGIN + "d1", SimulatedWeb.ORIGIN + "d2") : null;
         return switch (random.nextInt(10)) {
             case 0, 1, 2 -> new Reachability(Reachability.Rule.PATH, generatePath(3), within);
             case 3 -> new Reachability(Reachability.Rule.MATCH, null, within);
-            case 4 -> new Reachability(random.nextInt(4) == 0 ? Reachability.Rule.NONE : Reachability.Rule.ALL, null, within);
+            case 4 ->
+                new Reachability(random.nextInt(4) == 0 ? Reachability.Rule.NONE : Reachability.Rule.ALL, null, within);
             default -> new Reachability(Reachability.Rule.QUERY, null, within);
         };
     }
@@ -109,12 +111,15 @@ public final class RandomScenario {
 
     /** One document in ten is padded to the size from which documents are indexed. */
     private String generateTriples(String path) {
-        StringBuilder turtle = new StringBuilder(random.nextInt(10) == 0 ? "#".repeat(IndexedDocument.MIN_BODY_BYTES) : "");
+        StringBuilder turtle =
+                new StringBuilder(random.nextInt(10) == 0 ? "#".repeat(IndexedDocument.MIN_BODY_BYTES) : "");
         for (int count = 6 + random.nextInt(14); count > 0; count--) {
-            turtle.append('\n').append(random.nextInt(3) == 0 ? generateTerm() : "<" + path + ">")
-                    .append(random.nextInt(4) == 0
-                            ? " :value " + random.nextInt(9)
-                            : " " + chooseElement(PREDICATES) + " " + generateTerm())
+            turtle.append('\n')
+                    .append(random.nextInt(3) == 0 ? generateTerm() : "<" + path + ">")
+                    .append(
+                            random.nextInt(4) == 0
+                                    ? " :value " + random.nextInt(9)
+                                    : " " + chooseElement(PREDICATES) + " " + generateTerm())
                     .append(" .");
         }
         return turtle.toString();

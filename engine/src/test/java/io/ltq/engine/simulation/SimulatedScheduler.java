@@ -1,6 +1,5 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.List;

@@ -106,7 +106,13 @@ public final class SimulatedWeb implements DocumentFetcher {
         }
         servedVersions.put(url + " " + HexFormat.of().formatHex(fetched.sha256()), fetched);
         return new FetchResult.Fetched(
-                fetched.body(), fetched.contentType(), fetched.sha256(), fetched.access(), scheduler.getEpochMillis(), 0, 0);
+                fetched.body(),
+                fetched.contentType(),
+                fetched.sha256(),
+                fetched.access(),
+                scheduler.getEpochMillis(),
+                0,
+                0);
     }
 
     /** Delivers results even after it is closed, which the contract allows. */
@@ -128,7 +134,8 @@ public final class SimulatedWeb implements DocumentFetcher {
             queuedUrls.forEach((requestId, url) -> {
                 String path = url.replace(ORIGIN, "");
                 FetchResult result = serveRequest(url, path);
-                scheduler.schedule(() -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
+                scheduler.schedule(
+                        () -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
             });
             queuedUrls.clear();
         }

@@ -51,9 +51,12 @@ public final class Simulation {
     /** Maps each path of the manifest to the wire name of its reason or, without one, of its outcome. */
     public static Map<String, String> summarizeManifest(QueryHandle query) {
         Map<String, String> summary = new LinkedHashMap<>();
-        query.iterateManifest().forEachRemaining(entry -> summary.put(
-                entry.url().replace(SimulatedWeb.ORIGIN, ""),
-                entry.reason() == null ? entry.outcome().getWireName() : entry.reason().getWireName()));
+        query.iterateManifest()
+                .forEachRemaining(entry -> summary.put(
+                        entry.url().replace(SimulatedWeb.ORIGIN, ""),
+                        entry.reason() == null
+                                ? entry.outcome().getWireName()
+                                : entry.reason().getWireName()));
         return summary;
     }
 

@@ -1,11 +1,10 @@
 package io.ltq.engine.simulation;
 
-
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
-import java.util.SplittableRandom;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
  * A generated homepage for the benchmarks: 1,000 friends with heavy-tailed numbers of posts and likes. Rows cluster:
@@ -31,7 +30,9 @@ final class SocialWorld {
     }
 
     int getDelayMillis(String path) {
-        return getResponse(path) instanceof FetchResult.Missed ? 3_000 : createRandom(path + "?delay").nextInt(20, 400);
+        return getResponse(path) instanceof FetchResult.Missed
+                ? 3_000
+                : createRandom(path + "?delay").nextInt(20, 400);
     }
 
     private FetchResult generateResponse(String path) {
@@ -50,7 +51,8 @@ final class SocialWorld {
         } else if (path.contains("/like")) {
             turtle.append("; :by <pod").append(random.nextInt(2_000_000)).append("/card>");
         } else {
-            boolean isLocalPod = createRandom(path.substring(0, path.indexOf('/'))).nextInt(10) == 0;
+            boolean isLocalPod =
+                    createRandom(path.substring(0, path.indexOf('/'))).nextInt(10) == 0;
             turtle.append(random.nextInt(100) < (isLocalPod ? 60 : 2) ? "; :city 'Lyon'" : "; :city 'Oslo'");
             turtle.append("; :text '").append(path).append(" says".repeat(20)).append("'");
             appendLinks(turtle, ":like <" + path + "/like%d>", drawLinkCount(random));

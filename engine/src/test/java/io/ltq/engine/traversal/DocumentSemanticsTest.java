@@ -41,7 +41,9 @@ class DocumentSemanticsTest {
                 .setSeeds(List.of(SimulatedWeb.ORIGIN + "a", SimulatedWeb.ORIGIN + "b"));
         List<QueryEvent.Row> rows = Simulation.listRows(simulation.runQuery(request));
         assertThat(rows).extracting(row -> row.bindings().get("x")).hasSize(2).doesNotHaveDuplicates();
-        assertThat(Simulation.listRows(simulation.runQuery(request))).as("with cached indexes").isEqualTo(rows);
+        assertThat(Simulation.listRows(simulation.runQuery(request)))
+                .as("with cached indexes")
+                .isEqualTo(rows);
     }
 
     @Test
@@ -63,7 +65,8 @@ class DocumentSemanticsTest {
     @Test
     void narrowQueryDoesNotChangeLaterBroadQuery() {
         web.putTurtle("a", "<a> :name 'A' ; :age 3 ; :p <b> ." + " ".repeat(IndexedDocument.MIN_BODY_BYTES));
-        assertThat(simulation.runQuery("SELECT * { <a> :name ?name }").getRowCount()).isEqualTo(1);
+        assertThat(simulation.runQuery("SELECT * { <a> :name ?name }").getRowCount())
+                .isEqualTo(1);
         assertThat(simulation.runQuery("SELECT * { <a> ?p ?o }").getRowCount()).isEqualTo(3);
     }
 
@@ -121,13 +124,17 @@ class DocumentSemanticsTest {
         web.putTurtle("a", "<a> :p <b>, <c>, <d> .");
         web.setGenerator(path -> SimulatedWeb.createResponse(
                 "application/ld+json",
-                "{\"@context\": \"%s\", \"@id\": \"\", \"name\": \"N\"}".formatted(path.equals("d") ? "missing" : "moved")));
+                "{\"@context\": \"%s\", \"@id\": \"\", \"name\": \"N\"}"
+                        .formatted(path.equals("d") ? "missing" : "moved")));
         web.putResponse("missing", new FetchResult.Absent(404));
         web.putResponse("moved", SimulatedWeb.createRedirect("context"));
-        web.putResponse("context", SimulatedWeb.createResponse("application/ld+json", "{\"@context\": {\"name\": \"urn:ex:name\"}}"));
+        web.putResponse(
+                "context",
+                SimulatedWeb.createResponse("application/ld+json", "{\"@context\": {\"name\": \"urn:ex:name\"}}"));
         QueryHandle query = simulation.startQuery(Simulation.createRequest(NAMES_QUERY), simulation.createLog());
         simulation.awaitResult(query.getStopFuture());
-        assertThat(Simulation.summarizeManifest(query)).isEqualTo(Map.of("a", "read", "b", "read", "c", "read", "d", "parse_error"));
+        assertThat(Simulation.summarizeManifest(query))
+                .isEqualTo(Map.of("a", "read", "b", "read", "c", "read", "d", "parse_error"));
         assertThat(query.getRowCount()).isEqualTo(2);
         assertThat(web.getRequestedPaths()).containsOnlyOnce("moved", "context");
     }

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 class TraversalBudgetTest {
     private static final String POSTS_QUERY = "SELECT * { <me> :follows ?f . ?f :item ?post . ?post :text ?text }";
 
-    private final Simulation simulation =
-            new Simulation(new EngineConfig(128L << 20, 128L << 20, Duration.ofMinutes(1), 1L << 30, LinkPriority.FAIR_SHARE));
+    private final Simulation simulation = new Simulation(
+            new EngineConfig(128L << 20, 128L << 20, Duration.ofMinutes(1), 1L << 30, LinkPriority.FAIR_SHARE));
     private final SimulatedWeb web = simulation.getWeb();
 
     TraversalBudgetTest() {
@@ -38,7 +38,8 @@ class TraversalBudgetTest {
     @Test
     void hubLeavesBudgetForSlowFriendAndListsEveryLink() {
         web.putTurtle("hub", createLinks("hub", "hub/", 200_000));
-        QueryHandle query = awaitEnd(startQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(1_000)));
+        QueryHandle query =
+                awaitEnd(startQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(1_000)));
         assertThat(Simulation.summarizeManifest(query))
                 .hasSize(200_006)
                 .containsAllEntriesOf(Map.of("friend/0", "read", "friend/1", "read", "friend/2", "read"));
@@ -53,7 +54,8 @@ class TraversalBudgetTest {
         for (int page = 0; page < 20; page++) {
             web.putTurtle("page" + page, createLinks("page" + page, "hub/" + page + "/", 30));
         }
-        QueryHandle query = simulation.runQuery(Simulation.createRequest(POSTS_QUERY.replace(":item", ":item+")).setMaxDocuments(200));
+        QueryHandle query = simulation.runQuery(
+                Simulation.createRequest(POSTS_QUERY.replace(":item", ":item+")).setMaxDocuments(200));
         assertThat(Simulation.summarizeManifest(query)).containsEntry("friend/2", "read");
         assertThat(Simulation.getEnd(query).counts()).containsEntry(Outcome.READ, 200);
     }
@@ -65,14 +67,18 @@ class TraversalBudgetTest {
         QueryHandle query = startQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(200));
         simulation.getScheduler().advanceMillis(150);
         assertThat(query.getRowCount()).isEqualTo(3);
-        assertThat(Simulation.getEnd(simulation.finishQuery(query)).reasons()).isEqualTo(Map.of(Reason.DEADLINE, 1_000));
+        assertThat(Simulation.getEnd(simulation.finishQuery(query)).reasons())
+                .isEqualTo(Map.of(Reason.DEADLINE, 1_000));
     }
 
     @Test
     void hubLinksThatQueryCannotUseCostNoStepOrLogByte() {
-        web.putTurtle("hub", "<hub> :name 'Hub' . " + createLinks("hub", "user", 20_000).replace(":item", ":follows"));
+        web.putTurtle(
+                "hub",
+                "<hub> :name 'Hub' . " + createLinks("hub", "user", 20_000).replace(":item", ":follows"));
         SimulatedLog log = simulation.createLog();
-        QueryHandle query = awaitEnd(simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log));
+        QueryHandle query = awaitEnd(
+                simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log));
         assertThat(query.getRowCount()).isEqualTo(1);
         assertThat(parseStepCount(query)).isLessThan(200);
         assertThat(log.getByteCount()).isLessThan(4_000);
@@ -81,10 +87,14 @@ class TraversalBudgetTest {
     @Test
     void hubQueriesTakeTurnsWithoutLosingTime() {
         web.putTurtle("hub", createLinks("hub", "hub/", 60_000));
-        QueryRequest.Builder request = Simulation.createRequest(POSTS_QUERY).setMaxDocuments(100).setTimeoutMs(5_000);
-        List<QueryHandle> queries = Stream.generate(() -> startQuery(request)).limit(4).toList();
+        QueryRequest.Builder request =
+                Simulation.createRequest(POSTS_QUERY).setMaxDocuments(100).setTimeoutMs(5_000);
+        List<QueryHandle> queries =
+                Stream.generate(() -> startQuery(request)).limit(4).toList();
         simulation.getScheduler().advanceMillis(1_000);
-        assertThat(queries).filteredOn(query -> query.getRetainedBytes() > 1_000_000).hasSize(1);
+        assertThat(queries)
+                .filteredOn(query -> query.getRetainedBytes() > 1_000_000)
+                .hasSize(1);
         queries.get(1).cancelQuery();
         for (int index : List.of(0, 2, 3)) {
             assertThat(Simulation.getEnd(awaitEnd(queries.get(index))).counts()).containsEntry(Outcome.READ, 100);
@@ -98,8 +108,10 @@ class TraversalBudgetTest {
 
     @Test
     void endlessPagesEndAtBudget() {
-        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :next <" + (Integer.parseInt(path) + 1) + "> ."));
-        QueryHandle query = simulation.runQuery(Simulation.createRequest("SELECT * { <0> :next+ ?page }").setMaxDocuments(300));
+        web.setGenerator(
+                path -> SimulatedWeb.createTurtle("<" + path + "> :next <" + (Integer.parseInt(path) + 1) + "> ."));
+        QueryHandle query = simulation.runQuery(
+                Simulation.createRequest("SELECT * { <0> :next+ ?page }").setMaxDocuments(300));
         assertThat(Simulation.summarizeManifest(query)).hasSize(301).containsEntry("300", "max_documents");
     }
 
@@ -109,17 +121,24 @@ class TraversalBudgetTest {
         for (int index = 0; index < 50; index++) {
             web.putResponse("hub/" + index, new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0));
         }
-        assertThat(simulation.runQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(10)).getRowCount()).isEqualTo(3);
+        assertThat(simulation
+                        .runQuery(Simulation.createRequest(POSTS_QUERY).setMaxDocuments(10))
+                        .getRowCount())
+                .isEqualTo(3);
         assertThat(web.getRequestedPaths()).hasSize(56);
     }
 
     /** The container also describes each member, so every member takes a step in the container itself. */
     private long countContainerSteps(int memberCount) {
-        web.putTurtle("container", IntStream.range(0, memberCount)
-                .mapToObj(index -> "<container> ldp:contains <m" + index + "> . <m" + index + "> :in <container> . ")
-                .collect(Collectors.joining("", " ".repeat(IndexedDocument.MIN_BODY_BYTES), "")));
-        QueryHandle query = awaitEnd(startQuery(Simulation.createRequest("SELECT * { <container> ldp:contains ?m . ?m :text ?text }")
-                .setReachability(Reachability.ofPath("(ldp:contains|:in)*"))));
+        web.putTurtle(
+                "container",
+                IntStream.range(0, memberCount)
+                        .mapToObj(index ->
+                                "<container> ldp:contains <m" + index + "> . <m" + index + "> :in <container> . ")
+                        .collect(Collectors.joining("", " ".repeat(IndexedDocument.MIN_BODY_BYTES), "")));
+        QueryHandle query = awaitEnd(
+                startQuery(Simulation.createRequest("SELECT * { <container> ldp:contains ?m . ?m :text ?text }")
+                        .setReachability(Reachability.ofPath("(ldp:contains|:in)*"))));
         assertThat(query.getRowCount()).isEqualTo(memberCount);
         return parseStepCount(query);
     }

@@ -84,7 +84,8 @@ public final class FairShareFrontier extends Frontier {
     }
 
     @Override
-    @Nullable Document pollDocument() {
+    @Nullable
+    Document pollDocument() {
         for (int index = 0; index < tiers.size(); index++) {
             Tier tier = tiers.get(index);
             Document document = index == 0 || tier.openCount < window ? pollTier(tier) : null;

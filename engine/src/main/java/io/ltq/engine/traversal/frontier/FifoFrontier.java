@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.frontier;
 
-
 import io.ltq.engine.traversal.graph.Document;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -20,7 +19,8 @@ public final class FifoFrontier extends Frontier {
     }
 
     @Override
-    @Nullable Document pollDocument() {
+    @Nullable
+    Document pollDocument() {
         return queue.poll();
     }
 }

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.frontier;
 
-
 import io.ltq.api.Outcome;
 import io.ltq.engine.traversal.graph.Document;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.frontier;
 
-
 import io.ltq.engine.traversal.graph.Document;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,8 @@ final class SupplierNode {
     int yieldCount;
 
     /** Non-null exactly while the node is in a tier's queue, where {@code priority} and {@code turn} order it. */
-    @Nullable Queue<Document> queuedLinks;
+    @Nullable
+    Queue<Document> queuedLinks;
 
     float priority;
     int turn;

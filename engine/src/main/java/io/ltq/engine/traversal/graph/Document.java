@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +12,13 @@ public final class Document {
     /** The visit whose walk found this document; null for a seed, a redirect target and under a pattern rule. */
     final @Nullable Visit discoveringVisit;
 
-    @Nullable DocumentOutcome outcome;
+    @Nullable
+    DocumentOutcome outcome;
+
     int[] triples = IntArrays.EMPTY_ARRAY;
-    @Nullable Document redirectTarget;
+
+    @Nullable
+    Document redirectTarget;
     /** The length of the longest known redirect chain that ends here. */
     byte incomingRedirectCount;
 
@@ -23,7 +26,8 @@ public final class Document {
     boolean isPinned;
 
     /** The head of the list of visits that wait for this document's outcome. */
-    @Nullable Visit firstWaitingVisit;
+    @Nullable
+    Visit firstWaitingVisit;
     /** See {@link EdgeIndex}; built on the first step in this document. */
     long @Nullable [] edges;
 

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
 import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.api.Reason;
@@ -27,8 +26,11 @@ public sealed interface DocumentOutcome {
     }
 
     /** Any other outcome; {@code httpStatus} is 0 where the entry has none. */
-    record Unread(Outcome kind, @Nullable Reason reason, int httpStatus, @Nullable String contentType)
-            implements DocumentOutcome {}
+    record Unread(
+            Outcome kind,
+            @Nullable Reason reason,
+            int httpStatus,
+            @Nullable String contentType) implements DocumentOutcome {}
 
     static DocumentOutcome ofReason(Reason reason) {
         return new Unread(reason.getOutcome(), reason, 0, null);

@@ -52,7 +52,8 @@ public final class DocumentTable {
     }
 
     /** Makes the document of {@code term} reachable and returns it, or returns null if it has none in the scope. */
-    @Nullable Document addLink(int term, Document supplier, @Nullable Visit visit) {
+    @Nullable
+    Document addLink(int term, Document supplier, @Nullable Visit visit) {
         byte[] bytes = dictionary.getArray(term);
         int offset = dictionary.getOffset(term);
         int termLength = dictionary.getLength(term);

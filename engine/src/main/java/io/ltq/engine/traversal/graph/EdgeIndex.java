@@ -35,7 +35,8 @@ final class EdgeIndex {
         predicateIndexesByTerm.defaultReturnValue(PathAutomaton.OTHER_PREDICATE);
         predicateTerms = new int[automaton.getPredicates().size()];
         for (int index = PathAutomaton.OTHER_PREDICATE + 1; index < predicateTerms.length; index++) {
-            predicateTerms[index] = dictionary.internNode(automaton.getPredicates().get(index));
+            predicateTerms[index] =
+                    dictionary.internNode(automaton.getPredicates().get(index));
             predicateIndexesByTerm.put(predicateTerms[index], index);
         }
         for (int state = 0; state < automaton.getStateCount(); state++) {
@@ -84,7 +85,8 @@ final class EdgeIndex {
     private long[] buildEdges(int[] triples) {
         if (dictionary.getSize() >= 1 << TERM_BITS) {
             throw new LtqException(
-                    ErrorCode.MEMORY_LIMIT_EXCEEDED, "the query read more than " + (1 << TERM_BITS) + " distinct terms");
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "the query read more than " + (1 << TERM_BITS) + " distinct terms");
         }
         buffer.clear();
         for (int offset = 0; offset < triples.length; offset += 3) {

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.LinkRule;

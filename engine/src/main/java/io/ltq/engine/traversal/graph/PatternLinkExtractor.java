@@ -34,7 +34,9 @@ final class PatternLinkExtractor implements LinkExtractor {
             if (constants[0] == NONE) {
                 variableSubjectPatterns.add(pattern);
             } else {
-                patternsBySubject.computeIfAbsent(constants[0], unused -> new ArrayList<>()).add(pattern);
+                patternsBySubject
+                        .computeIfAbsent(constants[0], unused -> new ArrayList<>())
+                        .add(pattern);
             }
         }
     }

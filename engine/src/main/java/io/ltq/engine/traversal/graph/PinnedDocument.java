@@ -1,7 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
-
 /**
  * The version of a document on which a logged row depends, in the form in which a later executor needs it.
  *

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 

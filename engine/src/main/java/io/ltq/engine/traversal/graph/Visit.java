@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,9 @@ final class Visit {
 
     final @Nullable Visit parent;
 
-    @Nullable Visit nextWaitingVisit;
+    @Nullable
+    Visit nextWaitingVisit;
+
     boolean isPinned;
 
     Visit(int term, int state, Document document, @Nullable Visit parent) {

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import io.ltq.engine.rdf.JsonLdContexts;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.FetchResult;

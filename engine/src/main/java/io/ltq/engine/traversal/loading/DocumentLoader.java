@@ -61,8 +61,10 @@ public final class DocumentLoader {
         parser = projection.createParser();
         completions = new CompletionQueue(wakeUpAction);
         indexReader = new IndexedDocumentReader(projection, resources, completions, listener);
-        session = resources.fetcher().openSession(
-                context, (requestId, result) -> completions.execute(() -> acceptResult(requestId, result)));
+        session = resources
+                .fetcher()
+                .openSession(
+                        context, (requestId, result) -> completions.execute(() -> acceptResult(requestId, result)));
         contexts = new ContextLoader(session);
     }
 

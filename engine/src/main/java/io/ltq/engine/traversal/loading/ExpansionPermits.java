@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +29,7 @@ public final class ExpansionPermits {
     }
 
     /** Releases the permit of {@code request}, or withdraws the request if it is still waiting. */
+    @SuppressWarnings("CollectionUndefinedEquality") // Requests are compared by identity.
     void releasePermit(CompletableFuture<Void> request) {
         CompletableFuture<Void> nextRequest;
         synchronized (this) {

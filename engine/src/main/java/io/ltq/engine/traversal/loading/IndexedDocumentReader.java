@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.TripleCursor;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
@@ -20,7 +19,8 @@ final class IndexedDocumentReader {
     private static final int MAX_TRIPLES_WITHOUT_PERMIT = 50_000;
     private static final int TRIPLES_PER_CALL = 1024;
 
-    private record Copy(int documentIndex, DocumentOutcome outcome, Queue<TripleCursor> cursors, IntArrayList triples) {}
+    private record Copy(
+            int documentIndex, DocumentOutcome outcome, Queue<TripleCursor> cursors, IntArrayList triples) {}
 
     private final TripleProjection projection;
     private final LoaderResources resources;
@@ -69,7 +69,8 @@ final class IndexedDocumentReader {
         }
         if (copy.cursors().isEmpty()) {
             runnableCopies.remove();
-            listener.onDocumentLoaded(copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
+            listener.onDocumentLoaded(
+                    copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
         }
         return stepCount;
     }

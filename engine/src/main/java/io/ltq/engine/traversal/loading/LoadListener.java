@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.traversal.graph.DocumentOutcome;

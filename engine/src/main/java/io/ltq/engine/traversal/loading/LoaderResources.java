@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.loading;
 
-
 import io.ltq.engine.rdf.DocumentIndexCache;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;

@@ -23,7 +23,9 @@ public final class TripleProjection {
     /** Creates the union of {@code selectors}, whose terms are ids in {@code dictionary}. */
     public TripleProjection(TermDictionary dictionary, Set<TripleSelector> selectors) {
         this.dictionary = dictionary;
-        this.selectors = selectors.stream().filter(selector -> !isSubsumed(selector, selectors)).toList();
+        this.selectors = selectors.stream()
+                .filter(selector -> !isSubsumed(selector, selectors))
+                .toList();
     }
 
     TermDictionary getDictionary() {
@@ -35,7 +37,8 @@ public final class TripleProjection {
         IntSet predicates = new IntOpenHashSet();
         selectors.forEach(selector -> predicates.add(selector.predicate()));
         return new DocumentParser(
-                dictionary, predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates));
+                dictionary,
+                predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates));
     }
 
     /** Returns cursors that together yield the selected triples of {@code document}. */
