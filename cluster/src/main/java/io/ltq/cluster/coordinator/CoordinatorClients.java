@@ -5,27 +5,22 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
-import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
-import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the clients of one coordinator ensemble. Constructing it also sets the TLS mode of the ZooKeeper clients that
- * libraries create in this process, such as a bookie's. The caller closes each client. Thread-safe.
+ * Creates the clients of one coordinator ensemble; the caller closes each. Constructing it sets the TLS mode of all
+ * ZooKeeper clients in this process. Thread-safe.
  */
 public final class CoordinatorClients {
     /** Shorter sessions do not survive a leader election. */
     public static final int SESSION_TIMEOUT_MS = 6000;
 
-    private static final int MIN_RETRY_DELAY_MS = 50;
-    private static final int MAX_RETRY_DELAY_MS = 200;
-    private static final int MAX_RETRY_COUNT = 100;
+    private static final int RETRY_DELAY_MS = 50;
 
     private final List<CoordinatorAddress> addresses;
 
@@ -61,30 +56,11 @@ public final class CoordinatorClients {
                 .ensembleTracker(false)
                 .sessionTimeoutMs(SESSION_TIMEOUT_MS)
                 .connectionTimeoutMs(SESSION_TIMEOUT_MS)
-                .retryPolicy(new RetryUntilElapsed(SESSION_TIMEOUT_MS, MIN_RETRY_DELAY_MS))
+                .retryPolicy(new RetryUntilElapsed(SESSION_TIMEOUT_MS, RETRY_DELAY_MS))
                 .defaultData(new byte[0])
                 .build();
         client.start();
         return client;
-    }
-
-    /**
-     * Returns a connected client for BookKeeper that replaces an expired session. BookKeeper's default client backs off
-     * for a whole session timeout, which turns an election into a stall of 7 to 9 s.
-     */
-    public ZooKeeper createRetryingZooKeeper() throws IOException, InterruptedException {
-        try {
-            return ZooKeeperClient.newBuilder()
-                    .connectString(getConnectString())
-                    .sessionTimeoutMs(SESSION_TIMEOUT_MS)
-                    .connectRetryPolicy(new BoundExponentialBackoffRetryPolicy(
-                            MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS, Integer.MAX_VALUE))
-                    .operationRetryPolicy(new BoundExponentialBackoffRetryPolicy(
-                            MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS, MAX_RETRY_COUNT))
-                    .build();
-        } catch (KeeperException e) {
-            throw new IOException("cannot connect to the coordinators at " + getConnectString(), e);
-        }
     }
 
     /** Returns a client for one session with the coordinator at {@code address}; it connects in the background. */

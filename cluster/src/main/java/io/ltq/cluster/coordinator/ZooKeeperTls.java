@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Supplies the cluster's TLS context to ZooKeeper, which instantiates this class by name.
  *
- * <p>The setting is process-wide, because the server and the clients inside BookKeeper read it from system properties
- * only. Key store properties would not do: on Netty 4.2 the client then verifies host names whatever it is told.
+ * <p>The setting is process-wide, because the server reads it from system properties only. Key store properties
+ * would not do: on Netty 4.2 the client then verifies host names whatever it is told.
  */
 public final class ZooKeeperTls implements Supplier<SSLContext> {
     private static volatile @Nullable SSLContext context;

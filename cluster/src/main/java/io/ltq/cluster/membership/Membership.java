@@ -3,11 +3,15 @@ package io.ltq.cluster.membership;
 import io.ltq.cluster.Member;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the cluster. Thread-safe; no method blocks. */
 public interface Membership extends SendAuthority {
+    /** How long a call of {@link #reportUnreachable} counts. */
+    Duration REPORT_LIFETIME = Duration.ofMillis(600);
+
     Member getSelf();
 
     /** Returns the current members. This node is missing while its peers have removed it. */
@@ -23,7 +27,10 @@ public interface Membership extends SendAuthority {
     /** Returns whether this node is a member and holds an unexpired lease. */
     boolean hasLease();
 
-    /** Reports that the connection to {@code member} was closed or refused, which may speed up its removal. */
+    /**
+     * Reports that there is no connection to {@code member}, which speeds up its removal if it has crashed. If reports
+     * keep coming although both nodes renew their leases, one of the two is removed.
+     */
     void reportUnreachable(Member member);
 
     /** Runs {@code listener}, which must not block, when members, owners or the policy changed, before permits follow. */

@@ -1,0 +1,56 @@
+package io.ltq.cluster;
+
+import io.ltq.cluster.membership.MembershipConfig;
+import io.ltq.cluster.peer.PeerConfig;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The command-line options that tune membership and the peer transport. */
+public final class ClusterOptions {
+    @Option(
+            names = "--lease-ms",
+            paramLabel = "MS",
+            description = "How long this node may send to pods after a renewal. Its pods fail over 1.5 s after that."
+                    + " Raise it if coordinator writes often take more than half of it. Default: ${DEFAULT-VALUE}.")
+    private long leaseMs = MembershipConfig.DEFAULT.lease().toMillis();
+
+    @Option(
+            names = "--removal-timeout-ms",
+            paramLabel = "MS",
+            description = "How long a paused node may be silent before it is removed. Default: ${DEFAULT-VALUE}.")
+    private long removalTimeoutMs = MembershipConfig.DEFAULT.removalTimeout().toMillis();
+
+    @Option(
+            names = "--standby-permits",
+            paramLabel = "N",
+            description =
+                    "Of each pod's 10 permits, those reserved for its next owner: faster failover, lower rate per pod."
+                            + " Default: ${DEFAULT-VALUE}.")
+    private int standbyPermitCount = MembershipConfig.DEFAULT.standbyPermitCount();
+
+    @Option(
+            names = "--peer-flush-interval-ms",
+            paramLabel = "MS",
+            description = "Longest time for which a loaded node batches messages to a peer. Default: ${DEFAULT-VALUE}.")
+    private long maxFlushIntervalMs = PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL.toMillis();
+
+    /** Throws an {@link IllegalArgumentException} that names an invalid value. */
+    public MembershipConfig toMembershipConfig() {
+        return new MembershipConfig(
+                Duration.ofMillis(leaseMs), Duration.ofMillis(removalTimeoutMs), standbyPermitCount);
+    }
+
+    public Duration getMaxFlushInterval() {
+        return Duration.ofMillis(maxFlushIntervalMs);
+    }
+
+    /** Returns the arguments that give another process these settings. */
+    public List<String> toArguments() {
+        return List.of(
+                "--lease-ms=" + leaseMs,
+                "--removal-timeout-ms=" + removalTimeoutMs,
+                "--standby-permits=" + standbyPermitCount,
+                "--peer-flush-interval-ms=" + maxFlushIntervalMs);
+    }
+}

@@ -1,0 +1,95 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.Heartbeat;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds members that have stopped renewing their lease. Confined to the membership thread.
+ *
+ * <p>Silence is measured on a clock that advances only while the coordinators answer this node's own writes. An
+ * election, a slow disk or a pause of this node therefore makes no member look silent.
+ */
+final class FailureDetector {
+    /** A member's last heartbeat, which was written at least {@code durationNanos} ago. */
+    record Silence(StoredHeartbeat lastHeartbeat, long durationNanos) {}
+
+    /** A heartbeat and the times at which this node first read it. */
+    private record Observation(
+            StoredHeartbeat stored, long atNanos, long atAvailableNanos, int outageCount, boolean renewed) {}
+
+    private final MembershipConfig config;
+    private final Map<Integer, Observation> observations = new HashMap<>();
+    private Set<Integer> lastReadIds = Set.of();
+    private long availableNanos;
+    private long lastResponseNanos;
+    private int outageCount;
+
+    FailureDetector(MembershipConfig config, long nowNanos) {
+        this.config = config;
+        this.lastResponseNanos = nowNanos;
+    }
+
+    /** Records that a quorum of coordinators accepted or rejected a write of this node. */
+    void recordQuorumResponse(long nowNanos) {
+        long gapNanos = nowNanos - lastResponseNanos;
+        lastResponseNanos = nowNanos;
+        availableNanos += Math.min(gapNanos, 2 * config.getRenewalInterval().toNanos());
+        if (gapNanos > config.lease().toNanos()) {
+            outageCount++;
+        }
+    }
+
+    void recordHeartbeats(ClusterView view, Map<Integer, StoredHeartbeat> heartbeats, long nowNanos) {
+        heartbeats.forEach((id, stored) -> {
+            Observation previous = observations.get(id);
+            if (previous == null || stored.version() > previous.stored().version()) {
+                observations.put(id, new Observation(stored, nowNanos, availableNanos, outageCount, previous != null));
+            }
+        });
+        observations.keySet().retainAll(Set.copyOf(view.listRegistrationIds()));
+        lastReadIds = heartbeats.keySet();
+    }
+
+    /** Returns the heartbeats of the last read, by registration id. */
+    Map<Integer, Heartbeat> getCurrentHeartbeats() {
+        return observations.entrySet().stream()
+                .filter(entry -> lastReadIds.contains(entry.getKey()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().stored().heartbeat()));
+    }
+
+    /** Returns whether this node has seen the member renew its lease. */
+    boolean hasRenewed(int id) {
+        Observation observation = observations.get(id);
+        return observation != null && observation.renewed();
+    }
+
+    /** Returns whether the lease of some member in the last read has expired. */
+    boolean hasOverdueMember(long nowNanos) {
+        return lastReadIds.stream().anyMatch(id -> findSilence(id, true, nowNanos) != null);
+    }
+
+    /**
+     * Returns the member's silence if it justifies a removal. An expired lease suffices for a member that is also
+     * {@code unreachable}. After an outage the timeout doubles, because members reconnect at different times.
+     */
+    @Nullable
+    Silence findSilence(int id, boolean unreachable, long nowNanos) {
+        Observation observation = observations.get(id);
+        if (observation == null || !lastReadIds.contains(id)) {
+            return null;
+        }
+        long timeoutNanos = unreachable
+                ? config.lease().toNanos()
+                : config.removalTimeout().toNanos() * (observation.outageCount() == outageCount ? 1 : 2);
+        return availableNanos - observation.atAvailableNanos() >= timeoutNanos
+                ? new Silence(observation.stored(), nowNanos - observation.atNanos())
+                : null;
+    }
+}

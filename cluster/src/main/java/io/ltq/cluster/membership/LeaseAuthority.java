@@ -1,0 +1,72 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.membership.view.PermitTable;
+import io.ltq.fetch.SendAuthority;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the lease with the newest view. A view takes permits away at once, and grants permits only after a renewal
+ * under its layout. The membership thread writes; any thread reads.
+ */
+final class LeaseAuthority implements SendAuthority {
+    /** Covers monotonic clocks whose rates differ by up to 0.2% over a successor's wait. */
+    private static final long CLOCK_DRIFT_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
+
+    private record Lease(PermitTable table, long expiryNanos) {}
+
+    private final AtomicLong expiryCount = new AtomicLong();
+    private volatile PermitTable table;
+    private volatile @Nullable Lease lease;
+    private boolean revoked;
+
+    LeaseAuthority(PermitTable initialTable) {
+        table = initialTable;
+    }
+
+    @Override
+    public int getPermitCount(int shard, long nowNanos) {
+        Lease currentLease = lease;
+        if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {
+            return 0;
+        }
+        return Math.min(currentLease.table().getPermitCount(shard, nowNanos), table.getPermitCount(shard, nowNanos));
+    }
+
+    boolean hasLease(long nowNanos) {
+        Lease currentLease = lease;
+        return currentLease != null && nowNanos - currentLease.expiryNanos() < 0 && table.getSelf() != null;
+    }
+
+    PermitTable getTable() {
+        return table;
+    }
+
+    void setTable(PermitTable newTable) {
+        table = newTable;
+    }
+
+    /** Records a renewal that the coordinators accepted under the view of {@code leasedTable}. */
+    void extendLease(PermitTable leasedTable, long nominalExpiryNanos, long nowNanos) {
+        Lease previous = lease;
+        long expiryNanos = nominalExpiryNanos - CLOCK_DRIFT_MARGIN_NANOS;
+        if (revoked || (previous != null && expiryNanos - previous.expiryNanos() < 0)) {
+            return;
+        }
+        if (previous != null && nowNanos - previous.expiryNanos() >= 0 && nowNanos - expiryNanos < 0) {
+            expiryCount.incrementAndGet();
+        }
+        lease = new Lease(leasedTable, expiryNanos);
+    }
+
+    /** Ends the lease and ignores all later renewals. */
+    void revokeLease() {
+        revoked = true;
+        lease = null;
+    }
+
+    long getExpiryCount() {
+        return expiryCount.get();
+    }
+}

@@ -1,0 +1,100 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.membership.FailureDetector.Silence;
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.PermitTable;
+import io.ltq.cluster.membership.view.Registration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, at one moment, what this node does about the other members. The oldest member also maintains the view. */
+record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolver partitions, long nowNanos) {
+    /** While all is well, a member reads only this many heartbeats, so that the load grows linearly with the cluster. */
+    private static final int MONITORED_MEMBER_COUNT = 3;
+
+    /**
+     * A view to write.
+     *
+     * @param expectedHeartbeatVersions by registration id, the heartbeats that must not have changed
+     * @param removalReasons one description per removed member
+     */
+    record Proposal(ClusterView view, Map<Integer, Integer> expectedHeartbeatVersions, List<String> removalReasons) {
+        Proposal(ClusterView view) {
+            this(view, Map.of(), List.of());
+        }
+    }
+
+    /** Returns the registrations whose heartbeats this node needs. */
+    List<Integer> selectMonitoredIds() {
+        ClusterView view = table.getView();
+        List<Integer> ids = view.listRegistrationIds();
+        Registration self = table.getSelf();
+        if (self == null
+                || detector.hasOverdueMember(nowNanos)
+                || !partitions.getUnreachableIds(view, nowNanos).isEmpty()
+                || (isOldestMember() && view.awaitsAcknowledgement())) {
+            return ids;
+        }
+        int selfIndex = ids.indexOf(self.id());
+        return IntStream.rangeClosed(1, Math.min(MONITORED_MEMBER_COUNT, ids.size()))
+                .mapToObj(distance -> ids.get((selfIndex + distance) % ids.size()))
+                .toList();
+    }
+
+    /** Returns the removal of all silent members, else of one partitioned member, else null. */
+    @Nullable
+    Proposal planRemoval() {
+        Proposal proposal = planSilentMemberRemoval();
+        if (!proposal.removalReasons().isEmpty()) {
+            return proposal;
+        }
+        return table.getSelf() == null ? null : planPartitionedMemberRemoval();
+    }
+
+    /** Returns the view with finished handovers completed and obsolete history dropped. */
+    ClusterView planMaintenance() {
+        if (!isOldestMember()) {
+            return table.getView();
+        }
+        ClusterView view = table.pruneView(nowNanos).withAcknowledgements(detector.getCurrentHeartbeats());
+        return table.isSettled(nowNanos) ? view.withCompletedHandovers() : view;
+    }
+
+    private Proposal planSilentMemberRemoval() {
+        ClusterView view = table.getView();
+        Set<Integer> unreachableIds = partitions.getUnreachableIds(view, nowNanos);
+        Map<Integer, Integer> heartbeatVersions = new HashMap<>();
+        List<String> reasons = new ArrayList<>();
+        for (Registration registration : table.getView().listRegistrations()) {
+            int id = registration.id();
+            Silence silence = detector.findSilence(id, unreachableIds.contains(id), nowNanos);
+            if (silence != null && !registration.equals(table.getSelf())) {
+                view = view.withoutSilentMember(id, silence.lastHeartbeat().heartbeat(), silence.durationNanos());
+                heartbeatVersions.put(id, silence.lastHeartbeat().version());
+                reasons.add(registration.member().nodeId() + " has stopped renewing its lease");
+            }
+        }
+        return new Proposal(view, heartbeatVersions, reasons);
+    }
+
+    private @Nullable Proposal planPartitionedMemberRemoval() {
+        ClusterView view = table.getView();
+        return partitions
+                .chooseMemberToRemove(view, detector.getCurrentHeartbeats(), nowNanos)
+                .map(registration -> new Proposal(
+                        view.withoutMember(registration.id()),
+                        Map.of(),
+                        List.of(registration.member().nodeId() + " is partitioned from other members")))
+                .orElse(null);
+    }
+
+    private boolean isOldestMember() {
+        Registration self = table.getSelf();
+        return self != null && self.equals(table.getView().listRegistrations().get(0));
+    }
+}

@@ -1,0 +1,51 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.api.Json;
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.Heartbeat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** The stored formats: JSON for a heartbeat; a version byte and compressed JSON for the view, whose layouts repeat. */
+final class ZnodeCodec {
+    private static final int VIEW_FORMAT_VERSION = 1;
+
+    private ZnodeCodec() {}
+
+    static byte[] encodeView(ClusterView view) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(VIEW_FORMAT_VERSION);
+        try {
+            Json.MAPPER.writeValue(new GZIPOutputStream(output), view);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+
+    static ClusterView decodeView(byte[] data) throws IOException {
+        ByteArrayInputStream input = new ByteArrayInputStream(data);
+        int formatVersion = input.read();
+        if (formatVersion != VIEW_FORMAT_VERSION) {
+            throw new IOException("the cluster view has format " + formatVersion + ", but this release reads format "
+                    + VIEW_FORMAT_VERSION);
+        }
+        return Json.MAPPER.readValue(new GZIPInputStream(input), ClusterView.class);
+    }
+
+    static byte[] encodeHeartbeat(Heartbeat heartbeat) {
+        try {
+            return Json.MAPPER.writeValueAsBytes(heartbeat);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Heartbeat decodeHeartbeat(byte[] data) throws IOException {
+        return Json.MAPPER.readValue(data, Heartbeat.class);
+    }
+}

@@ -1,0 +1,205 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.Member;
+import io.ltq.cluster.coordinator.CoordinatorClients;
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.MemberState;
+import io.ltq.cluster.membership.view.Registration;
+import io.ltq.cluster.membership.view.VersionedPolicy;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.pod.PodLocator;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the membership protocol against the coordinators. It has its own thread, so that busy event loops cannot delay a
+ * lease renewal. Thread-safe; no method blocks, and callbacks on the returned futures must not block either.
+ */
+public final class ZooKeeperMembership implements Membership, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMembership.class);
+
+    private final JoinPlanner settings;
+    private final TimeSource time;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1,
+            new DefaultThreadFactory("ltq-membership", true, Thread.MAX_PRIORITY),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final CoordinatorSessions sessions;
+    private final MembershipProtocol protocol;
+    private final LeaseAuthority authority;
+    private volatile List<Member> members = List.of();
+    private volatile VersionedPolicy policy;
+
+    /** {@code startupPolicy} comes from this node's options; docs/cluster.md says when the cluster adopts it. */
+    public ZooKeeperMembership(
+            Member self,
+            FetchPolicy startupPolicy,
+            MembershipConfig config,
+            CoordinatorClients clients,
+            TimeSource time) {
+        this.settings = new JoinPlanner(self, startupPolicy, config);
+        this.time = time;
+        this.policy = new VersionedPolicy(0, startupPolicy);
+        this.sessions = new CoordinatorSessions(clients, thread, time, this::refreshView);
+        this.protocol = new MembershipProtocol(
+                settings, new ZooKeeperClusterStore(sessions, this::getPolicy), time, this::publishView);
+        this.authority = protocol.getAuthority();
+    }
+
+    /**
+     * Joins the cluster. The node must have bound its peer port: that proves that its predecessor there has stopped.
+     *
+     * @param sendBarrier returns a future that completes once no request of a shard without permits is between its
+     *     permit check and the socket write
+     * @return completes when this node owns its shards; fails with an {@link IllegalStateException} if a running node
+     *     has the same id, or if this node's policy is unknown to a running cluster
+     */
+    public CompletableFuture<Void> joinCluster(Supplier<CompletableFuture<Void>> sendBarrier) {
+        return callProtocol(() -> {
+            long intervalNanos = settings.config().getRenewalInterval().toNanos();
+            thread.scheduleWithFixedDelay(this::runTick, 0, intervalNanos, TimeUnit.NANOSECONDS);
+            return protocol.joinCluster(() -> sendBarrier.get().thenRunAsync(() -> {}, thread));
+        });
+    }
+
+    /** Passes this node's shards to the other members without interrupting their pods. The node stays a member. */
+    public CompletableFuture<Void> handOverPods() {
+        return callProtocol(protocol::handOverPods);
+    }
+
+    /** Gives up the lease for good and removes this node from the members. Call it only after {@link #joinCluster}. */
+    public CompletableFuture<Void> leaveCluster() {
+        return callProtocol(protocol::leaveCluster);
+    }
+
+    /**
+     * Replaces version {@code expectedVersion} of the policy on all nodes. New pod patterns pause fetching for about 2 s.
+     *
+     * @return false if that version is not the current one; fails with {@code unavailable} without a quorum
+     * @throws IllegalArgumentException if {@code newPolicy} is invalid
+     */
+    public CompletableFuture<Boolean> updatePolicy(int expectedVersion, FetchPolicy newPolicy) {
+        FetchPolicy validated = PodLocator.of(newPolicy).getPolicy();
+        return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
+    }
+
+    public VersionedPolicy getVersionedPolicy() {
+        return policy;
+    }
+
+    /** Returns the members in the order in which they joined. */
+    public Map<Member, MemberState> getMemberStates() {
+        Map<Member, MemberState> states = new LinkedHashMap<>();
+        for (Registration registration : authority.getTable().getView().listRegistrations()) {
+            states.put(registration.member(), registration.state());
+        }
+        return states;
+    }
+
+    public MembershipStatistics getStatistics() {
+        return protocol.getStatistics();
+    }
+
+    @Override
+    public int getPermitCount(int shard, long nowNanos) {
+        return authority.getPermitCount(shard, nowNanos);
+    }
+
+    @Override
+    public boolean isOwnedElsewhere(int shard) {
+        Member owner = getOwner(shard);
+        return owner != null && !owner.equals(getSelf());
+    }
+
+    @Override
+    public Member getSelf() {
+        return settings.self();
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return members;
+    }
+
+    @Override
+    public @Nullable Member getOwner(int shard) {
+        return authority.getTable().getOwner(shard);
+    }
+
+    @Override
+    public FetchPolicy getPolicy() {
+        return policy.policy();
+    }
+
+    @Override
+    public boolean hasLease() {
+        return authority.hasLease(time.getNanos());
+    }
+
+    @Override
+    public void reportUnreachable(Member member) {
+        thread.execute(() -> protocol.reportUnreachable(member));
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Stops renewing the lease. Unless the node has left the cluster, its peers treat this as a crash. */
+    @Override
+    public void close() {
+        thread.execute(() -> {
+            sessions.close();
+            thread.shutdownNow();
+        });
+    }
+
+    private <T> CompletableFuture<T> callProtocol(Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, thread).thenCompose(Function.identity());
+    }
+
+    private void refreshView() {
+        protocol.refreshView();
+    }
+
+    /** An exception must not escape, because it would cancel all later ticks. */
+    private void runTick() {
+        try {
+            protocol.runTick();
+        } catch (RuntimeException e) {
+            LOG.error("Cannot renew the lease", e);
+        }
+    }
+
+    private void publishView(ClusterView view) {
+        List<Member> newMembers =
+                view.listRegistrations().stream().map(Registration::member).toList();
+        if (!newMembers.equals(members)) {
+            members = newMembers;
+            LOG.info("Members: {}", newMembers.stream().map(Member::nodeId).toList());
+        }
+        if (!view.policy().equals(policy)) {
+            policy = view.policy();
+            if (!policy.policy().equals(settings.startupPolicy())
+                    && view.replacedPolicies().contains(settings.startupPolicy())) {
+                LOG.warn("An operator has replaced this node's pod options with {}; update its configuration", policy);
+            }
+        }
+        listeners.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,15 @@
+package io.ltq.cluster.membership.view;
+
+import java.util.Set;
+
+/**
+ * What a member writes to renew its lease.
+ *
+ * @param layoutVersion the layout under which the lease is granted
+ * @param acknowledgedLayoutVersion the member has no request in progress that it checked under an earlier layout only
+ * @param unreachableIds the registrations to which the member has no connection
+ */
+public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds) {
+    /** The heartbeat of a member that has never held a lease. */
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of());
+}

@@ -1,0 +1,11 @@
+package io.ltq.cluster.membership.view;
+
+import java.util.List;
+
+/**
+ * Everything that determines which member is allocated which permits.
+ *
+ * @param registrations in the order of joining
+ * @param podPatternsVersion changes whenever URLs may map to other pods and shards
+ */
+public record Layout(int version, List<Registration> registrations, int podPatternsVersion) {}

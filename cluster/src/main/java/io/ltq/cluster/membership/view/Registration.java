@@ -1,0 +1,20 @@
+package io.ltq.cluster.membership.view;
+
+import io.ltq.cluster.Member;
+
+/**
+ * One uninterrupted period of membership. It carries the member's own settings, so that nodes need not agree on them.
+ *
+ * @param id unique in the cluster; a process that rejoins gets a new one
+ * @param standbyPermitCount the permits of each of its pods that this member reserves for its successor
+ */
+public record Registration(int id, Member member, MemberState state, long leaseNanos, int standbyPermitCount) {
+    /** Returns whether {@code other} listens on this member's peer port, which two running processes cannot do. */
+    public boolean hasAddressOf(Member other) {
+        return member.host().equals(other.host()) && member.peerPort() == other.peerPort();
+    }
+
+    Registration withState(MemberState newState) {
+        return new Registration(id, member, newState, leaseNanos, standbyPermitCount);
+    }
+}

@@ -1,0 +1,36 @@
+package io.ltq.cluster.membership.view;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A replaced layout under which requests may still reach pods.
+ *
+ * @param senders by registration id, the members whose requests under {@code layout} may still count at a pod
+ */
+public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
+    /**
+     * What is known about one member's requests under a retired layout.
+     *
+     * @param remainingLeaseNanos the lease ends at most this long after a reader sees this value; negative if it had
+     *     ended that long before
+     * @param stopped whether the member is known to have no request between its lease check and the socket write
+     */
+    public record Sender(long remainingLeaseNanos, boolean stopped) {
+        Sender withStopped() {
+            return new Sender(remainingLeaseNanos, true);
+        }
+
+        Sender withLeaseLimit(long maxRemainingNanos) {
+            return new Sender(Math.min(remainingLeaseNanos, maxRemainingNanos), stopped);
+        }
+    }
+
+    static RetiredLayout of(Layout layout) {
+        Map<Integer, Sender> senders = new TreeMap<>();
+        for (Registration registration : layout.registrations()) {
+            senders.put(registration.id(), new Sender(registration.leaseNanos(), false));
+        }
+        return new RetiredLayout(layout, senders);
+    }
+}

@@ -1,0 +1,104 @@
+package io.ltq.cluster.peer;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.ltq.cluster.peer.transport.PeerConnection;
+import io.ltq.cluster.peer.transport.PeerCounters;
+import io.ltq.cluster.peer.transport.PeerNetwork;
+import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches each document through the node that owns its pod, and serves the other nodes' requests for this node's pods.
+ * The loss of an owner delays requests and never fails them. Thread-safe.
+ */
+public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
+    private final TransportContext context;
+    private final LocalFetcher localFetcher;
+    private final Cache<ByteBuffer, byte[]> largeBodies = BodyDownloader.createCache();
+    private final RequestRouter router;
+    private final PeerNetwork<FetchEndpoint> network;
+    private int port;
+
+    private ClusterFetcher(
+            PeerConfig config, TransportContext context, LocalFetcher localFetcher, EventLoopGroup eventLoops)
+            throws IOException {
+        this.context = context;
+        this.localFetcher = localFetcher;
+        this.router = new RequestRouter(context, this::findSender);
+        this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
+    }
+
+    /**
+     * Binds the peer port and starts to follow {@code membership}.
+     *
+     * @param loadSupplier returns the load report for other nodes; called on the event loops
+     */
+    public static ClusterFetcher start(
+            PeerConfig config,
+            Membership membership,
+            LocalFetcher localFetcher,
+            LongSupplier loadSupplier,
+            EventLoopGroup eventLoops,
+            TimeSource time)
+            throws IOException {
+        TransportContext context = new TransportContext(membership, loadSupplier, new PeerCounters(), time);
+        ClusterFetcher fetcher = new ClusterFetcher(config, context, localFetcher, eventLoops);
+        fetcher.port = fetcher.network.start(fetcher.router::processChanges);
+        return fetcher;
+    }
+
+    @Override
+    public FetchSession openSession(FetchContext fetchContext, FetchListener listener) {
+        ClusterSession session = new ClusterSession(fetchContext, listener, router, localFetcher, context.time());
+        router.addSession(session);
+        return session;
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    /** Returns the latest load report of each other member whose connection is responsive. */
+    public Map<Member, Long> getPeerLoads() {
+        return network.getPeerLoads();
+    }
+
+    public int getConnectionCount() {
+        return network.getConnectionCount();
+    }
+
+    public long getCount(PeerCounter counter) {
+        return context.counters().getCount(counter);
+    }
+
+    /** Blocks until all connections are closed. Call it before the event loops shut down, and not on one of them. */
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    private FetchEndpoint createEndpoint(PeerConnection connection) {
+        BodyDownloader bodyDownloader = new BodyDownloader(connection, largeBodies, context.counters());
+        return new FetchEndpoint(
+                new RequestSender(connection, context, router, bodyDownloader),
+                bodyDownloader,
+                new RequestServer(connection, context, localFetcher));
+    }
+
+    private @Nullable RequestSender findSender(Member member) {
+        FetchEndpoint endpoint = network.findHandler(member);
+        return endpoint == null ? null : endpoint.sender();
+    }
+}

@@ -1,0 +1,137 @@
+package io.ltq.cluster.peer;
+
+import io.ltq.api.Access;
+import io.ltq.api.PodCredential;
+import io.ltq.api.Reason;
+import io.ltq.cluster.peer.transport.Frames;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchResult.Absent;
+import io.ltq.engine.spi.FetchResult.Denied;
+import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.FetchResult.Missed;
+import io.ltq.engine.spi.FetchResult.NotRdf;
+import io.ltq.engine.spi.FetchResult.Redirected;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+
+/**
+ * The wire form of contexts and results. An instance serves one direction of one connection, on its event loop, because
+ * a content type is sent only when it differs from the previous one.
+ *
+ * <p>Monotonic clocks differ between nodes, so times travel as differences. The owner dates the query's acceptance by
+ * its age on arrival, which is late by the transit time, and reports send times relative to that. Both errors make a
+ * response look older than it is, never fresher.
+ */
+final class FetchCodec {
+    private static final byte FETCHED = 0;
+    private static final byte REDIRECTED = 1;
+    private static final byte DENIED = 2;
+    private static final byte ABSENT = 3;
+    private static final byte NOT_RDF = 4;
+    private static final byte MISSED = 5;
+
+    private String contentType = "";
+
+    /** Returns the number that identifies a request on one connection; its lowest bit asks for an immediate reply. */
+    static int toRequestNumber(int sequenceNumber, boolean urgent) {
+        return (sequenceNumber << 1) | (urgent ? 1 : 0);
+    }
+
+    static boolean isUrgent(int requestNumber) {
+        return (requestNumber & 1) != 0;
+    }
+
+    static Fetched replaceBody(Fetched document, byte[] body) {
+        return new Fetched(
+                body,
+                document.contentType(),
+                document.sha256(),
+                document.access(),
+                document.fetchedAtMillis(),
+                document.sentAtNanos(),
+                document.sharedLifetimeNanos());
+    }
+
+    static void writeContext(ByteBuf output, FetchContext context, long faultDelayNanos, long nowNanos) {
+        Frames.writeString(output, context.user());
+        PodCredential credential = context.credential();
+        output.writeBoolean(credential != null);
+        if (credential != null) {
+            Frames.writeJson(output, credential);
+        }
+        output.writeLong(context.acceptedAtNanos() - nowNanos);
+        output.writeLong(context.deadlineNanos() + faultDelayNanos - nowNanos);
+        output.writeInt(context.fetchTimeoutMs()).writeInt(context.maxAgeSeconds());
+    }
+
+    static FetchContext readContext(ByteBuf input, long nowNanos) {
+        return new FetchContext(
+                Frames.readString(input),
+                input.readBoolean() ? Frames.readJson(input, PodCredential.class) : null,
+                nowNanos + input.readLong(),
+                nowNanos + input.readLong(),
+                input.readInt(),
+                input.readInt());
+    }
+
+    void writeResult(ByteBuf output, FetchResult result, long acceptedAtNanos) {
+        if (result instanceof Fetched document) {
+            writeDocument(output.writeByte(FETCHED), document, acceptedAtNanos);
+        } else if (result instanceof Redirected redirected) {
+            Frames.writeString(output.writeByte(REDIRECTED), redirected.location());
+        } else if (result instanceof Denied denied) {
+            output.writeByte(DENIED).writeShort(denied.httpStatus());
+        } else if (result instanceof Absent absent) {
+            output.writeByte(ABSENT).writeShort(absent.httpStatus());
+        } else if (result instanceof NotRdf notRdf) {
+            Frames.writeString(output.writeByte(NOT_RDF), notRdf.contentType());
+        } else {
+            Missed missed = (Missed) result;
+            Frames.writeString(output.writeByte(MISSED), missed.reason().name());
+            output.writeShort(missed.httpStatus());
+        }
+    }
+
+    FetchResult readResult(ByteBuf input, long acceptedAtNanos) {
+        byte kind = input.readByte();
+        return switch (kind) {
+            case FETCHED -> readDocument(input, acceptedAtNanos);
+            case REDIRECTED -> new Redirected(Frames.readString(input));
+            case DENIED -> new Denied(input.readShort());
+            case ABSENT -> new Absent(input.readShort());
+            case NOT_RDF -> new NotRdf(Frames.readString(input));
+            case MISSED -> new Missed(Reason.valueOf(Frames.readString(input)), input.readShort());
+            default -> throw new CorruptedFrameException("unknown result kind " + kind);
+        };
+    }
+
+    private void writeDocument(ByteBuf output, Fetched document, long acceptedAtNanos) {
+        boolean newContentType = !document.contentType().equals(contentType);
+        output.writeBoolean(newContentType);
+        if (newContentType) {
+            contentType = document.contentType();
+            Frames.writeString(output, contentType);
+        }
+        Frames.writeBytes(output, document.body());
+        Frames.writeBytes(output, document.sha256());
+        output.writeBoolean(document.access() == Access.CREDENTIALED);
+        output.writeLong(document.fetchedAtMillis());
+        output.writeLong(document.sentAtNanos() - acceptedAtNanos);
+        output.writeLong(document.sharedLifetimeNanos());
+    }
+
+    private Fetched readDocument(ByteBuf input, long acceptedAtNanos) {
+        if (input.readBoolean()) {
+            contentType = Frames.readString(input);
+        }
+        return new Fetched(
+                Frames.readBytes(input),
+                contentType,
+                Frames.readBytes(input),
+                input.readBoolean() ? Access.CREDENTIALED : Access.ANONYMOUS,
+                input.readLong(),
+                acceptedAtNanos + input.readLong(),
+                input.readLong());
+    }
+}

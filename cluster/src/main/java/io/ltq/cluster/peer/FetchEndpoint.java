@@ -1,0 +1,45 @@
+package io.ltq.cluster.peer;
+
+import io.ltq.cluster.peer.transport.Frames;
+import io.ltq.cluster.peer.transport.PeerHandler;
+import io.netty.buffer.ByteBuf;
+
+/** Dispatches one connection's frames to this node's two roles on it, executor and owner. */
+record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, RequestServer server) implements PeerHandler {
+    @Override
+    public void onFrame(byte type, ByteBuf input) {
+        switch (type) {
+            case Frames.OPEN_SESSION -> server.readOpenSession(input);
+            case Frames.REQUEST -> server.readRequest(input);
+            case Frames.CLOSE_SESSION -> server.readCloseSession(input);
+            case Frames.READ_BODY -> server.readChunkRequest(input);
+            case Frames.RELEASE_BODY -> server.readBodyRelease(input);
+            case Frames.RESULT -> sender.readResult(input);
+            case Frames.LARGE_RESULT -> sender.readLargeResult(input);
+            case Frames.RETURNED -> sender.readReturnedRequest(input);
+            case Frames.FAULT_DELAY -> sender.readFaultDelay(input);
+            case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
+            default -> {
+                // A frame that a later release added.
+            }
+        }
+    }
+
+    @Override
+    public void onBatchEnd() {
+        server.flushSessions();
+        sender.sendBacklog();
+    }
+
+    @Override
+    public void onTick() {
+        server.reportFaultDelays();
+        sender.recordStallDelay();
+    }
+
+    @Override
+    public void onClose() {
+        sender.retryOpenRequests();
+        server.closeSessions();
+    }
+}

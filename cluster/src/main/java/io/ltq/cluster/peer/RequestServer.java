@@ -1,0 +1,150 @@
+package io.ltq.cluster.peer;
+
+import io.ltq.cluster.peer.transport.Frames;
+import io.ltq.cluster.peer.transport.PeerConnection;
+import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.FetchSession;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The owner's side of one connection: it passes requests to the local fetcher and queues the results. Its sessions, and
+ * the credentials in them, end with the connection. Confined to the connection's event loop.
+ */
+final class RequestServer {
+    private static final byte[] NO_BODY = new byte[0];
+
+    private final PeerConnection connection;
+    private final TransportContext context;
+    private final LocalFetcher localFetcher;
+    private final FetchCodec codec = new FetchCodec();
+    private final Long2ObjectMap<ServedSession> sessions = new Long2ObjectOpenHashMap<>();
+    private final List<ServedSession> unflushedSessions = new ArrayList<>();
+
+    /** The large bodies that the executor may still read, by body id. */
+    private final Long2ObjectMap<byte[]> announcedBodies = new Long2ObjectOpenHashMap<>();
+
+    private long nextBodyId;
+
+    RequestServer(PeerConnection connection, TransportContext context, LocalFetcher localFetcher) {
+        this.connection = connection;
+        this.context = context;
+        this.localFetcher = localFetcher;
+    }
+
+    void readOpenSession(ByteBuf input) {
+        long sessionId = input.readLong();
+        sessions.put(
+                sessionId,
+                new ServedSession(
+                        sessionId, FetchCodec.readContext(input, context.time().getNanos())));
+    }
+
+    void readRequest(ByteBuf input) {
+        ServedSession session = sessions.get(input.readLong());
+        session.localSession.requestDocument(input.readInt(), Frames.readString(input));
+        if (session.unflushedRequestCount++ == 0) {
+            unflushedSessions.add(session);
+        }
+    }
+
+    void readCloseSession(ByteBuf input) {
+        flushSessions();
+        sessions.remove(input.readLong()).localSession.close();
+    }
+
+    void readChunkRequest(ByteBuf input) {
+        byte[] body = announcedBodies.get(input.readLong());
+        int offset = Math.toIntExact(input.readLong());
+        int length = Math.toIntExact(input.readLong());
+        connection.sendMessage(
+                output -> {
+                    int startIndex = Frames.beginFrame(output, Frames.BODY_CHUNK);
+                    Frames.endFrame(output.writeBytes(body, offset, length), startIndex);
+                },
+                true);
+    }
+
+    void readBodyRelease(ByteBuf input) {
+        announcedBodies.remove(input.readLong());
+    }
+
+    void flushSessions() {
+        for (ServedSession session : unflushedSessions) {
+            context.counters().addCount(PeerCounter.REQUESTS_SERVED, session.unflushedRequestCount);
+            session.unflushedRequestCount = 0;
+            session.localSession.flushRequests();
+        }
+        unflushedSessions.clear();
+    }
+
+    void reportFaultDelays() {
+        for (ServedSession session : sessions.values()) {
+            long increaseNanos = session.localSession.getFaultDelayNanos() - session.reportedDelayNanos;
+            if (increaseNanos > 0) {
+                session.reportedDelayNanos += increaseNanos;
+                connection.sendMessage(
+                        output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos), false);
+            }
+        }
+    }
+
+    void closeSessions() {
+        sessions.values().forEach(session -> session.localSession.close());
+        sessions.clear();
+        announcedBodies.clear();
+    }
+
+    private final class ServedSession {
+        private final long id;
+        private final long acceptedAtNanos;
+        private final FetchSession localSession;
+        private int unflushedRequestCount;
+        private long reportedDelayNanos;
+
+        ServedSession(long id, FetchContext fetchContext) {
+            this.id = id;
+            this.acceptedAtNanos = fetchContext.acceptedAtNanos();
+            this.localSession = localFetcher.openSession(fetchContext, this::queueResult, this::queueReturn);
+        }
+
+        /** Runs on any thread. */
+        private void queueResult(int requestNumber, FetchResult result) {
+            connection.sendMessage(
+                    output -> writeResult(output, requestNumber, result), FetchCodec.isUrgent(requestNumber));
+        }
+
+        /** Runs on any thread. */
+        private void queueReturn(int requestNumber) {
+            connection.sendMessage(
+                    output -> Frames.endFrame(output, beginReply(output, Frames.RETURNED, requestNumber)), false);
+        }
+
+        private void writeResult(ByteBuf output, int requestNumber, FetchResult result) {
+            int startIndex;
+            if (result instanceof Fetched document && document.body().length > BodyDownloader.CHUNK_BYTES) {
+                long bodyId = nextBodyId++;
+                announcedBodies.put(bodyId, document.body());
+                startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
+                output.writeLong(bodyId).writeInt(document.body().length);
+                codec.writeResult(output, FetchCodec.replaceBody(document, NO_BODY), acceptedAtNanos);
+            } else {
+                startIndex = beginReply(output, Frames.RESULT, requestNumber);
+                codec.writeResult(output, result, acceptedAtNanos);
+            }
+            Frames.endFrame(output, startIndex);
+        }
+
+        private int beginReply(ByteBuf output, byte type, int requestNumber) {
+            int startIndex = Frames.beginFrame(output, type);
+            output.writeLong(id).writeInt(requestNumber);
+            return startIndex;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.ltq.cluster.peer.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.api.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CodecException;
+import java.io.IOException;
+
+/**
+ * The peer protocol's frames: a 32-bit length, a type byte and a payload. A reader skips unknown types and trailing
+ * fields, so a release can add either without changing {@link #PROTOCOL_VERSION}.
+ */
+public final class Frames {
+    static final int PROTOCOL_VERSION = 1;
+
+    /** Both directions, first: protocol version, member. */
+    static final byte HELLO = 0;
+
+    /** Both directions: load report. */
+    static final byte HEARTBEAT = 1;
+
+    /** To the owner: session id, context. */
+    public static final byte OPEN_SESSION = 2;
+
+    /** To the owner: session id, request number, URL. */
+    public static final byte REQUEST = 3;
+
+    /** To the owner: session id. */
+    public static final byte CLOSE_SESSION = 4;
+
+    /** To the owner: body id, offset, length. */
+    public static final byte READ_BODY = 5;
+
+    /** To the owner: body id. */
+    public static final byte RELEASE_BODY = 6;
+
+    /** To the executor: session id, request number, result. */
+    public static final byte RESULT = 7;
+
+    /** To the executor: session id, request number, body id, body length, result without its body. */
+    public static final byte LARGE_RESULT = 8;
+
+    /** To the executor: session id, number of a request that belongs to another owner. */
+    public static final byte RETURNED = 9;
+
+    /** To the executor: session id, nanoseconds of fault delay since the last report. */
+    public static final byte FAULT_DELAY = 10;
+
+    /** To the executor: the bytes that the oldest unanswered {@link #READ_BODY} asked for. */
+    public static final byte BODY_CHUNK = 11;
+
+    private Frames() {}
+
+    /** Starts a frame and returns the index to pass to {@link #endFrame}. */
+    public static int beginFrame(ByteBuf output, byte type) {
+        int startIndex = output.writerIndex();
+        output.writeInt(0).writeByte(type);
+        return startIndex;
+    }
+
+    public static void endFrame(ByteBuf output, int startIndex) {
+        output.setInt(startIndex, output.writerIndex() - startIndex - Integer.BYTES);
+    }
+
+    /** Writes a frame whose payload consists of {@code values}. */
+    public static void writeFrame(ByteBuf output, byte type, long... values) {
+        int startIndex = beginFrame(output, type);
+        for (long value : values) {
+            output.writeLong(value);
+        }
+        endFrame(output, startIndex);
+    }
+
+    public static void writeBytes(ByteBuf output, byte[] bytes) {
+        output.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    public static byte[] readBytes(ByteBuf input) {
+        int length = input.readInt();
+        if (length < 0 || length > input.readableBytes()) {
+            throw new CodecException("a field of " + length + " bytes exceeds its frame");
+        }
+        byte[] bytes = new byte[length];
+        input.readBytes(bytes);
+        return bytes;
+    }
+
+    public static void writeString(ByteBuf output, String text) {
+        writeBytes(output, text.getBytes(UTF_8));
+    }
+
+    public static String readString(ByteBuf input) {
+        return new String(readBytes(input), UTF_8);
+    }
+
+    /** Writes a field that is too rare to need a binary form. Errors omit their cause, which may quote a credential. */
+    public static void writeJson(ByteBuf output, Object value) {
+        try {
+            writeBytes(output, Json.MAPPER.writeValueAsBytes(value));
+        } catch (IOException e) {
+            throw new CodecException("cannot encode a " + value.getClass().getSimpleName());
+        }
+    }
+
+    public static <T> T readJson(ByteBuf input, Class<T> type) {
+        try {
+            return Json.MAPPER.readValue(readBytes(input), type);
+        } catch (IOException e) {
+            throw new CodecException("cannot decode a " + type.getSimpleName());
+        }
+    }
+}

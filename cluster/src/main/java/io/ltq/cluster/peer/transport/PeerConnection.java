@@ -1,0 +1,173 @@
+package io.ltq.cluster.peer.transport;
+
+import io.ltq.cluster.Member;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * One end of a connection between two nodes: handshake, framing and heartbeats. Any error closes it, and so does a
+ * silent peer. The public methods that Netty does not call are thread-safe; the rest runs on the channel's event loop.
+ */
+public final class PeerConnection extends ByteToMessageDecoder {
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+    private static final int MAX_HELLO_BYTES = 4096;
+
+    // Timeouts count ticks, not time, so that a pause of this process does not make its peers look silent.
+    private static final int HEARTBEAT_TICKS = 2;
+    private static final int STALL_TICKS = 5;
+    private static final int SILENCE_TIMEOUT_TICKS = 20;
+    private static final int HANDSHAKE_TIMEOUT_TICKS = 50;
+
+    private final Channel channel;
+    private final TransportContext context;
+    private final OutboundQueue outbound;
+    private final BiFunction<Member, PeerConnection, PeerHandler> handlerFactory;
+    private @Nullable PeerHandler handler;
+    private int tickCount;
+    private volatile int silentTickCount;
+    private volatile OptionalLong peerLoad = OptionalLong.empty();
+
+    PeerConnection(
+            Channel channel,
+            TransportContext context,
+            FlushInterval flushInterval,
+            BiFunction<Member, PeerConnection, PeerHandler> handlerFactory) {
+        this.channel = channel;
+        this.context = context;
+        this.outbound = new OutboundQueue(channel, context, flushInterval);
+        this.handlerFactory = handlerFactory;
+    }
+
+    /** Queues {@code message} behind the earlier ones. An {@code urgent} one does not wait for the flush interval. */
+    public void sendMessage(OutboundMessage message, boolean urgent) {
+        outbound.addMessage(message, urgent);
+    }
+
+    /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
+    public long getStallNanos() {
+        int ticks = silentTickCount;
+        return ticks < STALL_TICKS ? 0 : ticks * TICK_INTERVAL.toNanos();
+    }
+
+    OptionalLong getPeerLoad() {
+        return getStallNanos() == 0 ? peerLoad : OptionalLong.empty();
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext handlerContext) {
+        sendMessage(this::writeHello, true);
+        long intervalNanos = TICK_INTERVAL.toNanos();
+        Future<?> ticks = channel.eventLoop()
+                .scheduleWithFixedDelay(this::runTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        channel.closeFuture().addListener(closed -> ticks.cancel(false));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) throws Exception {
+        try {
+            super.channelInactive(handlerContext);
+        } finally {
+            outbound.requestFlush();
+            if (handler != null) {
+                handler.onClose();
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+        if (channel.isWritable()) {
+            outbound.requestFlush();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+                .log("Closing the peer connection with {}: {}", channel.remoteAddress(), cause.toString());
+        close();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> decoded) {
+        silentTickCount = 0;
+        while (channel.isActive() && input.readableBytes() >= Integer.BYTES) {
+            int length = input.getInt(input.readerIndex());
+            if (length < 1 || (handler == null && length > MAX_HELLO_BYTES)) {
+                throw new CorruptedFrameException("invalid frame length " + length
+                        + "; is the other side an ltq node with the same TLS setting?");
+            }
+            if (input.readableBytes() - Integer.BYTES < length) {
+                break;
+            }
+            int endIndex = input.skipBytes(Integer.BYTES).readerIndex() + length;
+            readFrame(input.readByte(), input);
+            input.readerIndex(endIndex);
+        }
+        if (handler != null) {
+            handler.onBatchEnd();
+        }
+    }
+
+    private void readFrame(byte type, ByteBuf input) {
+        if (handler == null) {
+            int version = type == Frames.HELLO ? input.readInt() : -1;
+            if (version != Frames.PROTOCOL_VERSION) {
+                throw new CorruptedFrameException(
+                        "expected peer protocol version " + Frames.PROTOCOL_VERSION + ", got " + version);
+            }
+            handler = handlerFactory.apply(Frames.readJson(input, Member.class), this);
+        } else if (type == Frames.HEARTBEAT) {
+            peerLoad = OptionalLong.of(input.readLong());
+        } else {
+            handler.onFrame(type, input);
+        }
+    }
+
+    private void writeHello(ByteBuf output) {
+        int startIndex = Frames.beginFrame(output, Frames.HELLO);
+        output.writeInt(Frames.PROTOCOL_VERSION);
+        Frames.writeJson(output, context.membership().getSelf());
+        Frames.endFrame(output, startIndex);
+    }
+
+    private void runTick() {
+        int silentTicks = silentTickCount + 1;
+        silentTickCount = silentTicks;
+        if (silentTicks > (handler == null ? HANDSHAKE_TIMEOUT_TICKS : SILENCE_TIMEOUT_TICKS)) {
+            LOG.warn(
+                    "Closing the peer connection with {}: silent for {} ms",
+                    channel.remoteAddress(),
+                    silentTicks * TICK_INTERVAL.toMillis());
+            close();
+        } else if (handler != null) {
+            if (tickCount++ % HEARTBEAT_TICKS == 0) {
+                sendMessage(
+                        output -> Frames.writeFrame(
+                                output, Frames.HEARTBEAT, context.loadSupplier().getAsLong()),
+                        false);
+            }
+            handler.onTick();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.ltq.cluster.peer.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** Processes the frames of one established connection, on its event loop. */
+public interface PeerHandler {
+    /** Reads the payload from {@code input}, which is valid during this call only. */
+    void onFrame(byte type, ByteBuf input);
+
+    /** Follows the last frame of a batch. */
+    void onBatchEnd();
+
+    /** Runs once per {@link PeerConnection#TICK_INTERVAL}. */
+    void onTick();
+
+    void onClose();
+}
