@@ -1,0 +1,218 @@
+package io.ltq.cluster.log;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.bookie.BookieConfig;
+import io.ltq.cluster.log.bookie.BookieSupervisor;
+import io.ltq.cluster.log.ledger.LedgerClient;
+import io.ltq.cluster.log.ledger.LedgerCopier;
+import io.ltq.cluster.log.ledger.LedgerRotation;
+import io.ltq.cluster.log.ledger.LogReader;
+import io.ltq.cluster.log.ledger.SlotLog;
+import io.ltq.cluster.log.ledger.WriteCounters;
+import io.ltq.cluster.log.ledger.WriterContext;
+import io.ltq.cluster.log.maintenance.AssignedLedgers;
+import io.ltq.cluster.log.maintenance.LedgerRepair;
+import io.ltq.cluster.log.maintenance.LedgerRetention;
+import io.ltq.cluster.log.maintenance.MaintenanceConfig;
+import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.CatalogLedgerManager;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.LedgerOwner;
+import io.ltq.cluster.log.metadata.LogFailures;
+import io.ltq.cluster.log.metadata.MetadataStore;
+import io.ltq.cluster.log.security.BookieSecurity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.curator.framework.CuratorFramework;
+
+/**
+ * The query logs of the cluster on BookKeeper, together with this node's bookie. Thread-safe.
+ *
+ * <p>Invariant: all records of a query are in one slot of one ledger. A takeover stops the earlier writer, copies the
+ * records into the successor's ledger, and only then stores the claim that points to the copy. A crash at any step thus
+ * leaves a complete log, and no ledger's retention depends on another's.
+ */
+public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
+    private final LogStoreConfig config;
+    private final Closer resources;
+    private final LogExecutors executors;
+    private final BookieRegistry registry;
+    private final LedgerCatalog catalog;
+    private final ClaimStore claims;
+    private final LogReader reader;
+    private final LedgerRotation rotation;
+    private final LedgerRetention retention;
+    private final LedgerRepair repair;
+    private final WriteCounters writeCounters = new WriteCounters();
+    private final LongAdder claimCount = new LongAdder();
+
+    private BookKeeperLogStore(LogStoreConfig config, MetadataStore store, LogTuning tuning, Closer resources)
+            throws IOException {
+        this.config = config;
+        this.resources = resources;
+        executors = new LogExecutors();
+        registry = resources.register(new BookieRegistry(store));
+        catalog = new LedgerCatalog(store);
+        claims = new ClaimStore(store, catalog);
+        LedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
+        BookieSecurity security = BookieSecurity.of(config.host(), config.certificates());
+
+        BookieConfig bookieConfig = new BookieConfig(
+                config.nodeId(), config.incarnation(), config.host(), config.firstPort(), config.directory(), security);
+        BookieSupervisor bookie = resources.register(
+                new BookieSupervisor(bookieConfig, store, registry, ledgerManager, tuning.diskSpaceProbe()));
+        bookie.superviseBookie();
+        LedgerClient client = resources.register(
+                new LedgerClient(registry, ledgerManager, security, config.nodeId(), config.copyCount()));
+        reader = new LogReader(client);
+
+        resources.register(executors);
+        WriterContext context = new WriterContext(
+                executors.createThread("commit"),
+                tuning.commitInterval(),
+                config.retention(),
+                tuning.clock(),
+                writeCounters);
+        rotation = resources.register(new LedgerRotation(
+                client, catalog, context, () -> LedgerOwner.generateOwner(config.nodeId(), config.incarnation())));
+        AssignedLedgers assigned = new AssignedLedgers(config.nodeId(), registry, catalog);
+        MaintenanceConfig maintenance =
+                new MaintenanceConfig(config.copyCount(), config.retention(), tuning.absenceTimeout(), tuning.clock());
+        retention = new LedgerRetention(client, catalog, registry, maintenance);
+        repair = new LedgerRepair(new LedgerCopier(client), catalog, registry, maintenance);
+
+        executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
+        executors.repeatTask("rotation", LedgerRotation.INTERVAL, rotation::maintainLedgers);
+        executors.repeatTask(
+                "repair", AssignedLedgers.REFRESH_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
+        executors.repeatTask("retention", AssignedLedgers.REFRESH_INTERVAL, () -> {
+            assigned.refreshLedgers();
+            retention.expireLedgers(assigned.getLedgers());
+            claims.deleteExpiredClaims(assigned::isAssigned);
+        });
+    }
+
+    /**
+     * Starts the bookie and the client without waiting for other nodes; see {@link #isReady}.
+     *
+     * @param zooKeeper a started client, which the store does not close
+     */
+    public static BookKeeperLogStore start(LogStoreConfig config, CuratorFramework zooKeeper) throws IOException {
+        return start(config, zooKeeper, LogTuning.DEFAULT);
+    }
+
+    static BookKeeperLogStore start(LogStoreConfig config, CuratorFramework zooKeeper, LogTuning tuning)
+            throws IOException {
+        Closer resources = Closer.create();
+        try {
+            return new BookKeeperLogStore(config, new MetadataStore(zooKeeper), tuning, resources);
+        } catch (UncheckedIOException e) {
+            resources.close();
+            throw new IOException(e.getMessage(), e);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Returns whether a ledger is open for new queries. */
+    public boolean isReady() {
+        return rotation.isReady();
+    }
+
+    @Override
+    public CompletableFuture<WritableLog> createLog() {
+        return rotation.openLog()
+                .thenApply(log -> new WritableLog(
+                        QueryId.generateId(log.getLocation(), log.getIdKey()).text(), log, List.of()));
+    }
+
+    @Override
+    public CompletableFuture<LogWriter> findWriter(String queryId) {
+        return executors.submitRead(
+                () -> claims.findClaim(QueryId.parseId(queryId)).writer());
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> readRecords(String queryId) {
+        return executors.submitRead(() ->
+                reader.readRecords(claims.findClaim(QueryId.parseId(queryId)).location()));
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer) {
+        return executors.submitRead(() -> recoverLog(QueryId.parseId(queryId), writer));
+    }
+
+    @Override
+    public CompletableFuture<WritableLog> claimLog(String queryId, LogWriter writer) {
+        return executors.submitRead(() -> takeOverLog(QueryId.parseId(queryId), writer));
+    }
+
+    private List<byte[]> recoverLog(QueryId id, LogWriter writer) {
+        ClaimStore.Claim claim = claims.findClaim(id);
+        if (!claim.writer().equals(writer)) {
+            throw createClaimConflict();
+        }
+        return reader.recoverRecords(claim.location(), registry.isRegistered(writer.nodeId(), writer.incarnation()));
+    }
+
+    private WritableLog takeOverLog(QueryId id, LogWriter writer) {
+        List<byte[]> records = recoverLog(id, writer);
+        SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
+        try {
+            LogFailures.awaitResults(
+                    "copy the records", records.stream().map(log::appendRecord).toList());
+            LogWriter successor = new LogWriter(config.nodeId(), config.incarnation(), writer.generation() + 1);
+            if (!claims.storeClaim(id, new ClaimStore.Claim(log.getLocation(), successor))) {
+                throw createClaimConflict();
+            }
+        } catch (RuntimeException e) {
+            log.close();
+            throw e;
+        }
+        claimCount.increment();
+        return new WritableLog(id.text(), log, records);
+    }
+
+    private static LtqException createClaimConflict() {
+        return new LtqException(ErrorCode.UNAVAILABLE, "Another node has taken over the query; retry the request");
+    }
+
+    public LogStatistics getStatistics() {
+        return new LogStatistics(
+                writeCounters.records().sum(),
+                writeCounters.bytes().sum(),
+                writeCounters.entries().sum(),
+                writeCounters.failedLedgers().sum(),
+                claimCount.sum(),
+                retention.getDeletedLedgerCount(),
+                repair.getRestoredLedgerCount());
+    }
+
+    /** Reads the metadata of every ledger in the cluster, so it suits an operator's request and not a health probe. */
+    public CompletableFuture<ReplicationReport> reportReplication() {
+        return executors.submitRead(() -> ReplicationReport.of(
+                Lists.transform(catalog.readLedgers(ledgerId -> true), Versioned::getValue),
+                registry.getRegistrations(),
+                config.copyCount()));
+    }
+
+    /** Fails the appends that are still pending, closes this node's ledgers and stops its bookie. */
+    @Override
+    public void close() {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.ltq.cluster.log;
+
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.metadata.LogFailures;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads of one log store, other than BookKeeper's own. Thread-safe. */
+final class LogExecutors implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogExecutors.class);
+    private static final int MAX_READ_THREADS = 32;
+    private static final int MAX_QUEUED_READS = 4096;
+    private static final int IDLE_TIMEOUT_SECONDS = 10;
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
+    private final ThreadPoolExecutor readPool = new ThreadPoolExecutor(
+            MAX_READ_THREADS,
+            MAX_READ_THREADS,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_READS),
+            createThreadFactory("read"));
+
+    LogExecutors() {
+        readPool.allowCoreThreadTimeOut(true);
+        executors.add(readPool);
+    }
+
+    /** Runs a blocking read or takeover; the future fails with {@code unavailable} if the queue is full. */
+    <T> CompletableFuture<T> submitRead(Supplier<T> read) {
+        try {
+            return CompletableFuture.supplyAsync(read, readPool);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(LogFailures.createUnavailable("queue a read", e));
+        }
+    }
+
+    /** Returns a pool whose size is bounded by its callers, each of which awaits one task at a time. */
+    Executor createPool(String name) {
+        ExecutorService pool = Executors.newCachedThreadPool(createThreadFactory(name));
+        executors.add(pool);
+        return pool;
+    }
+
+    /** Returns a single thread that discards tasks after {@link #close}. */
+    ScheduledExecutorService createThread(String name) {
+        ScheduledExecutorService thread =
+                new ScheduledThreadPoolExecutor(1, createThreadFactory(name), new ThreadPoolExecutor.DiscardPolicy());
+        executors.add(thread);
+        return thread;
+    }
+
+    /** Runs {@code task} periodically on a thread of its own, and logs only the first of consecutive failures. */
+    void repeatTask(String name, Duration interval, Runnable task) {
+        ScheduledExecutorService thread = createThread(name);
+        AtomicBoolean isFailing = new AtomicBoolean();
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+                isFailing.set(false);
+            } catch (RuntimeException e) {
+                if (!isFailing.getAndSet(true) && !thread.isShutdown()) {
+                    LOG.atWarn()
+                            .setCause(e instanceof LtqException ? null : e)
+                            .log("Query log task '{}' failed and is retried: {}", name, e.getMessage());
+                }
+            }
+        };
+        thread.scheduleWithFixedDelay(guardedTask, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close() {
+        executors.forEach(ExecutorService::shutdownNow);
+        try {
+            for (ExecutorService executor : executors) {
+                executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static DefaultThreadFactory createThreadFactory(String name) {
+        return new DefaultThreadFactory("log-" + name, true);
+    }
+}

@@ -1,0 +1,149 @@
+package io.ltq.cluster.log.bookie;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.MetadataStore;
+import io.ltq.cluster.log.metadata.Registration;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.function.Function;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's bookie running on a current disk, and its registration true to its state. A bookie that stops on an
+ * I/O error is started again once there is space; meanwhile the node writes its queries to other bookies.
+ * Thread-safe; methods block.
+ */
+public final class BookieSupervisor implements Closeable {
+    /** The period of {@link #superviseBookie}, and so the age from which a copy of the disk is detected as outdated. */
+    public static final Duration INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(BookieSupervisor.class);
+    private static final double MAX_STARTS_PER_SECOND = 0.2;
+
+    private final BookieConfig config;
+    private final MetadataStore store;
+    private final BookieRegistry registry;
+    private final LedgerManager ledgerManager;
+    private final Function<Path, DiskSpace> diskSpaceProbe;
+    private final FileChannel lockFile;
+    private final RateLimiter startLimiter = RateLimiter.create(MAX_STARTS_PER_SECOND);
+    private @Nullable RunningBookie running;
+    private DiskSpace space = DiskSpace.SUFFICIENT;
+    private boolean isTerminated;
+
+    private record RunningBookie(EmbeddedBookie bookie, DiskIdentity identity) {}
+
+    public BookieSupervisor(
+            BookieConfig config,
+            MetadataStore store,
+            BookieRegistry registry,
+            LedgerManager ledgerManager,
+            Function<Path, DiskSpace> diskSpaceProbe)
+            throws IOException {
+        this.config = config;
+        this.store = store;
+        this.registry = registry;
+        this.ledgerManager = ledgerManager;
+        this.diskSpaceProbe = diskSpaceProbe;
+        lockFile = lockDirectory(config.directory());
+    }
+
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory);
+        FileChannel channel =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IOException("Another process uses the directory " + directory);
+        }
+        return channel;
+    }
+
+    /** Starts or stops the bookie as its disk requires, and publishes the resulting state. */
+    public synchronized void superviseBookie() {
+        if (isTerminated) {
+            return;
+        }
+        updateDiskSpace();
+        try {
+            if (running != null && !running.bookie().isRunning()) {
+                LOG.warn("The bookie has stopped after an I/O error in {}", config.directory());
+                stopBookie();
+            }
+            if (running == null && space != DiskSpace.EXHAUSTED && startLimiter.tryAcquire()) {
+                DiskIdentity identity = new DiskIdentity(config, store);
+                running = new RunningBookie(EmbeddedBookie.start(config, identity, ledgerManager), identity);
+            }
+            if (running != null && !running.identity().advanceSequence()) {
+                LOG.error("Another process has started with the node id {}; this bookie stops", config.nodeId());
+                isTerminated = true;
+                stopBookie();
+                return;
+            }
+        } catch (IOException e) {
+            stopBookie();
+            registry.registerNode(describeNode());
+            throw new UncheckedIOException("The bookie cannot run: " + e.getMessage(), e);
+        }
+        registry.registerNode(describeNode());
+    }
+
+    private void updateDiskSpace() {
+        DiskSpace previous = space;
+        space = diskSpaceProbe.apply(config.directory());
+        if (space != previous) {
+            LOG.warn(
+                    "Free space in {} changed from {} to {}; the bookie gets new ledgers only while it is SUFFICIENT",
+                    config.directory(),
+                    previous,
+                    space);
+        }
+    }
+
+    private Registration describeNode() {
+        if (running == null) {
+            return new Registration(
+                    config.nodeId(), config.incarnation(), "none", config.host(), 0, Registration.State.STOPPED);
+        }
+        DiskIdentity identity = running.identity();
+        Registration.State state =
+                space == DiskSpace.SUFFICIENT ? Registration.State.WRITABLE : Registration.State.LOW_SPACE;
+        return new Registration(
+                config.nodeId(), config.incarnation(), identity.getDiskId(), config.host(), identity.getPort(), state);
+    }
+
+    private void stopBookie() {
+        if (running != null) {
+            running.bookie().close();
+            running = null;
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        RunningBookie stopped = running;
+        isTerminated = true;
+        try (lockFile) {
+            stopBookie();
+            if (store.isConnected()) {
+                registry.unregisterNode(config.nodeId());
+                if (stopped != null) {
+                    stopped.identity().advanceSequence();
+                }
+            }
+        } catch (LtqException e) {
+            LOG.warn("The bookie stays registered until its session expires: {}", e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.ltq.cluster.log.bookie;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+
+/**
+ * One run of a BookKeeper storage server. It is assembled without cookies, registration and disk thresholds, which
+ * {@link DiskIdentity} and {@link BookieSupervisor} replace.
+ */
+final class EmbeddedBookie implements AutoCloseable {
+    private static final int MIB = 1 << 20;
+    private static final String JOURNAL_DIRECTORY = "journal";
+    private static final String LEDGER_DIRECTORY = "ledgers";
+
+    private final BookieServer server;
+
+    private EmbeddedBookie(BookieServer server) {
+        this.server = server;
+    }
+
+    /** Returns the directories that must exist before {@link #start}. */
+    static List<Path> listDataDirectories(BookieConfig config) {
+        return Stream.of(JOURNAL_DIRECTORY, LEDGER_DIRECTORY)
+                .map(name -> BookieImpl.getCurrentDirectory(
+                                config.getStorageDirectory().resolve(name).toFile())
+                        .toPath())
+                .toList();
+    }
+
+    static EmbeddedBookie start(BookieConfig config, DiskIdentity identity, LedgerManager ledgerManager)
+            throws IOException {
+        ServerConfiguration configuration = new ServerConfiguration();
+        configureNetwork(configuration, config, identity);
+        configureJournal(configuration, config.getStorageDirectory().resolve(JOURNAL_DIRECTORY));
+        configureStorage(configuration, config.getStorageDirectory().resolve(LEDGER_DIRECTORY));
+        try {
+            return new EmbeddedBookie(startServer(configuration, ledgerManager));
+        } catch (Exception e) {
+            if (e instanceof InterruptedException) {
+                Thread.currentThread().interrupt();
+            }
+            throw new IOException(
+                    "start on " + config.host() + ":" + identity.getPort() + " in " + config.directory() + " failed: "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static BookieServer startServer(ServerConfiguration configuration, LedgerManager ledgerManager)
+            throws Exception {
+        // A BookieServer that cannot bind its port leaves its threads running.
+        new ServerSocket(configuration.getBookiePort(), 1, InetAddress.getByName(configuration.getAdvertisedAddress()))
+                .close();
+        FailStopBookie bookie = FailStopBookie.createBookie(configuration, ledgerManager);
+        BookieServer server = new BookieServer(
+                configuration,
+                bookie,
+                NullStatsLogger.INSTANCE,
+                ByteBufAllocator.DEFAULT,
+                new UncleanShutdownDetectionImpl(bookie.getLedgerDirsManager()));
+
+        server.start();
+        if (!server.isRunning()) {
+            server.shutdown();
+            throw new IOException("the journal could not be replayed");
+        }
+        return server;
+    }
+
+    private static void configureNetwork(
+            ServerConfiguration configuration, BookieConfig config, DiskIdentity identity) {
+        configuration.setBookieId(identity.getDiskId());
+        configuration.setAdvertisedAddress(config.host());
+        configuration.setBookiePort(identity.getPort());
+        // With any value here, the bookie binds the advertised address instead of the wildcard address.
+        configuration.setListeningInterface("default");
+        configuration.setAllowLoopback(true);
+        configuration.setServerNumIOThreads(1);
+        // An add only copies the entry to memory and queues it for the journal, so it runs on the I/O thread.
+        configuration.setNumAddWorkerThreads(0);
+        configuration.setNumReadWorkerThreads(1);
+        configuration.setNumHighPriorityWorkerThreads(1);
+        configuration.setRequestTimerTickDurationMs(1000);
+        configuration.setStatisticsEnabled(false);
+        config.security().configureServer(configuration);
+    }
+
+    private static void configureJournal(ServerConfiguration configuration, Path directory) {
+        configuration.setJournalDirName(directory.toString());
+        configuration.setMaxJournalSizeMB(32);
+        configuration.setMaxBackupJournals(0);
+        // Needs reflective access to java.io, and journal files are deleted within seconds under load.
+        configuration.setJournalRemovePagesFromCache(false);
+        configuration.setProperty("journalPreAllocSizeMB", 4);
+        configuration.setJournalMaxMemorySizeMb(32);
+        configuration.setJournalWriteBufferSizeKB(1024);
+        // The entries of one group commit arrive within this time, and share one fsync.
+        configuration.setJournalMaxGroupWaitMSec(1);
+    }
+
+    private static void configureStorage(ServerConfiguration configuration, Path directory) {
+        configuration.setLedgerDirNames(new String[] {directory.toString()});
+        configuration.setLedgerStorageClass(ReplayCheckingStorage.class.getName());
+        configuration.setSkipListSizeLimit(4 * MIB);
+        configuration.setEntryLogSizeLimit(32L * MIB);
+        configuration.setEntryLogFilePreAllocationEnabled(false);
+        configuration.setPageLimit(1024);
+        configuration.setOpenFileLimit(256);
+        configuration.setGcWaitTime(5000);
+        configuration.setVerifyMetadataOnGc(true);
+        configuration.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
+        // Entry logs normally expire whole. Compaction frees those of which a long query retains a small part.
+        configuration.setMinorCompactionThreshold(0.1);
+        configuration.setMinorCompactionInterval(60);
+        configuration.setMajorCompactionInterval(0);
+    }
+
+    boolean isRunning() {
+        return server.isRunning();
+    }
+
+    @Override
+    public void close() {
+        server.shutdown();
+    }
+}

@@ -1,0 +1,193 @@
+package io.ltq.cluster.log.ledger;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.LedgerOwner;
+import io.ltq.cluster.log.metadata.LogFailures;
+import java.io.Closeable;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a ledger open for this node's new queries, and closes the earlier ones when their queries have ended. The
+ * successor of a ledger is created before the ledger is sealed, so a new query does not wait for ZooKeeper.
+ *
+ * <p>Thread-safe. One thread calls {@link #maintainLedgers}, which blocks.
+ */
+public final class LedgerRotation implements Closeable {
+    /** The period of {@link #maintainLedgers}. */
+    public static final Duration INTERVAL = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerRotation.class);
+    private static final long MAX_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Every entry has 4 bytes of directory per slot. */
+    private static final int TARGET_SLOT_COUNT = 1024;
+
+    private static final int OPEN_TIMEOUT_SECONDS = 5;
+    private static final int CLOSE_TIMEOUT_SECONDS = 2;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final LedgerClient client;
+    private final LedgerCatalog catalog;
+    private final WriterContext context;
+    private final Supplier<LedgerOwner> owners;
+    private final Set<LedgerWriter> writers = ConcurrentHashMap.newKeySet();
+    /** The ledgers without a writer that may still be open. */
+    private final Set<Long> unclosedLedgerIds = ConcurrentHashMap.newKeySet();
+
+    private volatile @Nullable LedgerWriter current;
+    private volatile CompletableFuture<Void> nextRotation = new CompletableFuture<>();
+    private volatile boolean isClosed;
+    private long segmentStartNanos;
+    private long lastRenewalNanos;
+
+    public LedgerRotation(
+            LedgerClient client, LedgerCatalog catalog, WriterContext context, Supplier<LedgerOwner> owners) {
+        this.client = client;
+        this.catalog = catalog;
+        this.context = context;
+        this.owners = owners;
+        lastRenewalNanos = context.clock().getNanos();
+    }
+
+    public boolean isReady() {
+        LedgerWriter writer = current;
+        return writer != null && writer.acceptsLogs() && client.canCreateLedger();
+    }
+
+    /** Returns a new log; the future is already complete unless a failed ledger is being replaced. */
+    public CompletableFuture<SlotLog> openLog() {
+        CompletableFuture<Void> rotation = nextRotation;
+        Optional<SlotLog> log = Optional.ofNullable(current).flatMap(LedgerWriter::openLog);
+        if (log.isPresent()) {
+            return CompletableFuture.completedFuture(log.get());
+        }
+        if (isClosed || !client.canCreateLedger()) {
+            return CompletableFuture.failedFuture(new LtqException(
+                    ErrorCode.UNAVAILABLE,
+                    "Too few nodes with free disk space are running to replicate the query log"));
+        }
+        return rotation.copy()
+                .orTimeout(OPEN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(cause ->
+                        CompletableFuture.failedFuture(LogFailures.createUnavailable("create a ledger", cause)))
+                .thenCompose(ignored -> openLog());
+    }
+
+    public void maintainLedgers() {
+        long nowNanos = context.clock().getNanos();
+        if (nowNanos - lastRenewalNanos
+                >= Math.min(MAX_RENEWAL_INTERVAL_NANOS, context.retention().toNanos() / 8)) {
+            writers.forEach(this::renewLease);
+            List.copyOf(unclosedLedgerIds).forEach(id -> trackClose(id, client.recoverLedger(id)));
+            lastRenewalNanos = nowNanos;
+        }
+        writers.forEach(this::removeIfDone);
+        if (!isClosed && isRotationDue(nowNanos) && client.canCreateLedger()) {
+            rotateLedger(nowNanos);
+        }
+    }
+
+    private void renewLease(LedgerWriter writer) {
+        long startNanos = context.clock().getNanos();
+        if (catalog.findLedger(writer.getHandle().getId())
+                .filter(ledger -> ledger.getValue().getState() == LedgerMetadata.State.OPEN)
+                .isPresent()) {
+            writer.renewLease(startNanos);
+        } else {
+            writer.failLedger(new BKException.BKLedgerFencedException());
+        }
+    }
+
+    private void removeIfDone(LedgerWriter writer) {
+        long ledgerId = writer.getHandle().getId();
+        LtqException failure = writer.getFailure();
+        if (failure != null && writers.remove(writer)) {
+            LOG.warn("{}; its unfinished queries continue when their clients resume them", failure.getMessage());
+            context.counters().failedLedgers().increment();
+            unclosedLedgerIds.add(ledgerId);
+        } else if (writer.isFinished() && writers.remove(writer)) {
+            trackClose(ledgerId, writer.getHandle().closeAsync());
+        }
+    }
+
+    private void trackClose(long ledgerId, CompletableFuture<?> close) {
+        unclosedLedgerIds.remove(ledgerId);
+        close.whenComplete((result, cause) -> {
+            if (cause != null
+                    && BKException.getExceptionCode(cause)
+                            != BKException.Code.NoSuchLedgerExistsOnMetadataServerException) {
+                unclosedLedgerIds.add(ledgerId);
+            }
+        });
+    }
+
+    private boolean isRotationDue(long nowNanos) {
+        LedgerWriter writer = current;
+        if (writer == null
+                || !writer.acceptsLogs()
+                || !client.isWellPlaced(writer.getHandle().getLedgerMetadata())) {
+            return true;
+        }
+        if (writer.getSlotCount() == 0) {
+            segmentStartNanos = nowNanos;
+        }
+        return writer.getSlotCount() >= TARGET_SLOT_COUNT
+                || nowNanos - segmentStartNanos
+                        >= Math.min(MAX_SEGMENT_NANOS, context.retention().toNanos() / 2);
+    }
+
+    private void rotateLedger(long nowNanos) {
+        // A random id needs no coordination, and is not used again even if ZooKeeper's data is reset.
+        long ledgerId = RANDOM.nextLong(Long.MAX_VALUE);
+        LedgerOwner owner = owners.get();
+        // A creation that reports a failure may have taken effect.
+        unclosedLedgerIds.add(ledgerId);
+        WriteAdvHandle handle = LogFailures.awaitResult("create a ledger", client.createLedger(ledgerId, owner));
+        unclosedLedgerIds.remove(ledgerId);
+
+        LedgerWriter previous = current;
+        LedgerWriter successor = new LedgerWriter(handle, owner, context, nowNanos);
+        writers.add(successor);
+        current = successor;
+        segmentStartNanos = nowNanos;
+        if (previous != null) {
+            previous.sealLedger();
+        }
+        CompletableFuture<Void> rotation = nextRotation;
+        nextRotation = new CompletableFuture<>();
+        rotation.complete(null);
+    }
+
+    /** Closes the ledgers at their last acknowledged entries. Other nodes close those for which that fails. */
+    @Override
+    public void close() {
+        isClosed = true;
+        List<CompletableFuture<?>> closes = new ArrayList<>();
+        for (LedgerWriter writer : writers) {
+            writers.remove(writer);
+            closes.add(writer.failLedger(new BKException.BKClientClosedException())
+                    .thenCompose(ignored -> writer.getHandle().closeAsync()));
+        }
+        CompletableFuture.allOf(closes.toArray(CompletableFuture<?>[]::new))
+                .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(cause -> null)
+                .join();
+    }
+}

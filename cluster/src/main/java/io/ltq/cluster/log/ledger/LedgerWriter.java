@@ -1,0 +1,245 @@
+package io.ltq.cluster.log.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.metadata.LedgerOwner;
+import io.ltq.cluster.log.metadata.LogFailures;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the logs of many queries to one ledger, by group commit.
+ *
+ * <p>A fence lasts only as long as its ledger, so the bookies would accept entries from a writer that was paused for
+ * longer than the retention period. Invariant: a record is acknowledged only within half that period of a metadata read
+ * that found the ledger open (the lease). A failure is final.
+ *
+ * <p>Thread-safe: callers queue commands, and the commit thread owns the packer and the commits in flight.
+ */
+final class LedgerWriter {
+    static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+    /** A query id has 16 bits for the slot. Ledgers are replaced long before, unless ZooKeeper is unreachable. */
+    private static final int MAX_SLOT_COUNT = 1 << 14;
+
+    private static final long CONFIRMATION_DELAY_MILLIS = 10;
+
+    private record Commit(CompletableFuture<Void> write, int byteCount, List<CompletableFuture<Void>> completions) {}
+
+    private final WriteAdvHandle handle;
+    private final LedgerOwner owner;
+    private final WriterContext context;
+    private final AtomicReference<@Nullable LtqException> failure = new AtomicReference<>();
+    private volatile long leaseStartNanos;
+
+    // Guarded by this.
+    private final CommitPacer pacer;
+    private List<Runnable> commands = new ArrayList<>();
+    private boolean isCommitScheduled;
+    private boolean isIdle = true;
+    private boolean isSealed;
+    private int slotCount;
+    private int openLogCount;
+
+    // Confined to the commit thread.
+    private final EntryPacker packer = new EntryPacker();
+    private final Queue<Commit> commitsInFlight = new ArrayDeque<>();
+    private int inFlightBytes;
+    private boolean needsConfirmation;
+
+    LedgerWriter(WriteAdvHandle handle, LedgerOwner owner, WriterContext context, long leaseStartNanos) {
+        this.handle = handle;
+        this.owner = owner;
+        this.context = context;
+        this.leaseStartNanos = leaseStartNanos;
+        pacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
+    }
+
+    WriteAdvHandle getHandle() {
+        return handle;
+    }
+
+    LedgerOwner getOwner() {
+        return owner;
+    }
+
+    @Nullable
+    LtqException getFailure() {
+        return failure.get();
+    }
+
+    synchronized int getSlotCount() {
+        return slotCount;
+    }
+
+    synchronized boolean acceptsLogs() {
+        return !isSealed && failure.get() == null && slotCount < MAX_SLOT_COUNT;
+    }
+
+    synchronized Optional<SlotLog> openLog() {
+        if (!acceptsLogs()) {
+            return Optional.empty();
+        }
+        openLogCount++;
+        return Optional.of(new SlotLog(this, slotCount++));
+    }
+
+    /** Refuses new logs; the open ones continue. */
+    synchronized void sealLedger() {
+        isSealed = true;
+    }
+
+    /** Returns whether the ledger is sealed, all its logs are closed and all their records are acknowledged. */
+    synchronized boolean isFinished() {
+        return isSealed && openLogCount == 0 && isIdle;
+    }
+
+    CompletableFuture<Void> appendRecord(int slot, byte[] record) {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        context.counters().records().increment();
+        context.counters().bytes().add(record.length);
+        if (!submitCommand(() -> packer.addRecord(slot, record, completion))) {
+            completion.completeExceptionally(failure.get());
+        }
+        return completion;
+    }
+
+    synchronized void closeLog(int slot) {
+        openLogCount--;
+        submitCommand(() -> packer.closeSlot(slot));
+    }
+
+    /** Records that a metadata read which began at {@code startNanos} found the ledger open. */
+    void renewLease(long startNanos) {
+        leaseStartNanos = startNanos;
+        context.commitThread().execute(this::acknowledgeCommits);
+    }
+
+    /** Fails all pending and later appends; the future completes once the pending ones have failed. */
+    CompletableFuture<Void> failLedger(Throwable cause) {
+        failure.compareAndSet(null, LogFailures.createUnavailable("write ledger " + handle.getId(), cause));
+        return CompletableFuture.runAsync(this::failPendingRecords, context.commitThread());
+    }
+
+    private void failPendingRecords() {
+        LtqException cause = requireNonNull(failure.get());
+        for (Commit commit : commitsInFlight) {
+            commit.completions().forEach(completion -> completion.completeExceptionally(cause));
+        }
+        commitsInFlight.clear();
+        takeCommands().forEach(Runnable::run);
+        packer.failRecords(cause);
+    }
+
+    private synchronized boolean submitCommand(Runnable command) {
+        if (failure.get() != null) {
+            return false;
+        }
+        commands.add(command);
+        isIdle = false;
+        if (!isCommitScheduled) {
+            isCommitScheduled = true;
+            context.commitThread()
+                    .schedule(
+                            this::runCommands,
+                            pacer.reserveCommit(context.clock().getNanos()),
+                            TimeUnit.NANOSECONDS);
+        }
+        return true;
+    }
+
+    private synchronized List<Runnable> takeCommands() {
+        List<Runnable> taken = commands;
+        commands = new ArrayList<>();
+        isCommitScheduled = false;
+        return taken;
+    }
+
+    private void runCommands() {
+        takeCommands().forEach(Runnable::run);
+        commitChanges();
+    }
+
+    private void commitChanges() {
+        if (packer.hasChanges() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+            needsConfirmation = true;
+            writeCommit();
+        }
+    }
+
+    /** Writes one entry, and more while there are changes and the limit on bytes in flight allows. */
+    private void writeCommit() {
+        if (failure.get() != null) {
+            return;
+        }
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        List<CompletableFuture<Void>> completions = new ArrayList<>();
+        int byteCount = 0;
+        try {
+            do {
+                EntryPacker.PackedEntry packed = packer.packEntry();
+                completions.addAll(packed.completions());
+                ByteBuf buffer = packed.entry().encodeEntry(ByteBufAllocator.DEFAULT);
+                byteCount += buffer.readableBytes();
+                writes.add(handle.writeAsync(packed.entryId(), buffer));
+            } while (packer.hasChanges() && inFlightBytes + byteCount < MAX_IN_FLIGHT_BYTES);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // The executor would discard the failure, such as exhausted direct memory, and no append would complete.
+            writes.add(CompletableFuture.failedFuture(e));
+        }
+        context.counters().entries().add(writes.size());
+        inFlightBytes += byteCount;
+        CompletableFuture<Void> write = CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+        commitsInFlight.add(new Commit(write, byteCount, completions));
+        write.whenCompleteAsync((result, cause) -> acknowledgeCommits(), context.commitThread());
+    }
+
+    private void acknowledgeCommits() {
+        while (failure.get() == null
+                && !commitsInFlight.isEmpty()
+                && commitsInFlight.element().write().isDone()) {
+            try {
+                commitsInFlight.element().write().join();
+            } catch (CompletionException e) {
+                failLedger(e);
+                return;
+            }
+            if (context.clock().getNanos() - leaseStartNanos
+                    > context.retention().toNanos() / 2) {
+                return;
+            }
+            Commit commit = commitsInFlight.remove();
+            inFlightBytes -= commit.byteCount();
+            commit.completions().forEach(completion -> completion.complete(null));
+        }
+        commitChanges();
+        if (updateIdleState() && needsConfirmation) {
+            context.commitThread().schedule(this::confirmLastCommit, CONFIRMATION_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Readers learn that an entry is durable only from a later entry, so an idle writer adds an empty one. */
+    private void confirmLastCommit() {
+        if (updateIdleState() && needsConfirmation) {
+            needsConfirmation = false;
+            writeCommit();
+            updateIdleState();
+        }
+    }
+
+    private synchronized boolean updateIdleState() {
+        isIdle = !isCommitScheduled && commitsInFlight.isEmpty();
+        return isIdle;
+    }
+}

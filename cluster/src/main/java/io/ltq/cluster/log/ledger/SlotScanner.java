@@ -1,0 +1,64 @@
+package io.ltq.cluster.log.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Collects the records of one log from the entries that contain its chunks, and reads no others. Methods block. */
+final class SlotScanner {
+    private final Function<int[], List<Entry>> entryReader;
+    private final int slot;
+    private final Entry lastEntry;
+
+    /**
+     * Reads the directory in the entry {@code lastEntryId}, which is -1 for an empty ledger.
+     *
+     * @param entryReader returns the entries with the given ids, in their order
+     */
+    SlotScanner(Function<int[], List<Entry>> entryReader, int lastEntryId, int slot) {
+        this.entryReader = entryReader;
+        this.slot = slot;
+        lastEntry = lastEntryId < 0
+                ? new Entry(new int[0], List.of())
+                : entryReader.apply(new int[] {lastEntryId}).get(0);
+    }
+
+    /** Returns whether the writer has closed the log, in which case {@link #scanRecords} finds all its records. */
+    boolean isClosed() {
+        return lastEntry.isClosed(slot);
+    }
+
+    List<byte[]> scanRecords() {
+        List<Entry.Chunk> chunks = new ArrayList<>();
+        int[] entryIds = IntStream.of(lastEntry.getLastEntryId(slot))
+                .filter(id -> id >= 0)
+                .toArray();
+        while (entryIds.length > 0) {
+            chunks.addAll(
+                    0,
+                    entryReader.apply(entryIds).stream()
+                            .flatMap(entry -> entry.chunks().stream())
+                            .filter(chunk -> chunk.slot() == slot)
+                            .toList());
+            entryIds = chunks.get(0).earlierEntryIds();
+        }
+        List<byte[]> records = new ArrayList<>();
+        int firstIndex = 0;
+        for (int index = 0; index < chunks.size(); index++) {
+            if (chunks.get(index).isLast()) {
+                records.add(joinChunks(chunks.subList(firstIndex, index + 1)));
+                firstIndex = index + 1;
+            }
+        }
+        return records;
+    }
+
+    private static byte[] joinChunks(List<Entry.Chunk> chunks) {
+        ByteBuffer record = ByteBuffer.allocate(
+                chunks.stream().mapToInt(chunk -> chunk.data().remaining()).sum());
+        chunks.forEach(chunk -> record.put(chunk.data().duplicate()));
+        return record.array();
+    }
+}

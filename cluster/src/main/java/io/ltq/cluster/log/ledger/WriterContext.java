@@ -1,0 +1,13 @@
+package io.ltq.cluster.log.ledger;
+
+import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** What the ledger writers of one node share; {@code commitThread} must be a single thread. */
+public record WriterContext(
+        ScheduledExecutorService commitThread,
+        Duration commitInterval,
+        Duration retention,
+        TimeSource clock,
+        WriteCounters counters) {}

@@ -1,0 +1,47 @@
+package io.ltq.cluster.log.maintenance;
+
+import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.Registration;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * The ledgers that this node maintains, chosen by rendezvous hashing over the registered nodes. Two nodes may briefly
+ * maintain the same ledger, which is safe because every change is a compare-and-set. Thread-safe.
+ */
+public final class AssignedLedgers {
+    public static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+    private final String nodeId;
+    private final BookieRegistry registry;
+    private final LedgerCatalog catalog;
+    private volatile List<Versioned<LedgerMetadata>> ledgers = List.of();
+
+    public AssignedLedgers(String nodeId, BookieRegistry registry, LedgerCatalog catalog) {
+        this.nodeId = nodeId;
+        this.registry = registry;
+        this.catalog = catalog;
+    }
+
+    public boolean isAssigned(long ledgerId) {
+        return registry.getRegistrations().stream()
+                .map(Registration::nodeId)
+                .max(Comparator.comparingLong(candidate -> HashCommon.murmurHash3(ledgerId ^ candidate.hashCode())))
+                .filter(nodeId::equals)
+                .isPresent();
+    }
+
+    /** Returns the result of the last {@link #refreshLedgers}. */
+    public List<Versioned<LedgerMetadata>> getLedgers() {
+        return ledgers;
+    }
+
+    public void refreshLedgers() {
+        ledgers = catalog.readLedgers(this::isAssigned);
+    }
+}

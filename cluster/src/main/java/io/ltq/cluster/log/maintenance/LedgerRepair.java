@@ -1,0 +1,146 @@
+package io.ltq.cluster.log.maintenance;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.log.ledger.LedgerCopier;
+import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.Registration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Version;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings closed ledgers to the full number of complete copies. It fills the gaps that a bookie's outage left, replaces
+ * bookies that stay absent, and adds the third copy of a ledger that was written while a node was down.
+ *
+ * <p>Invariant: a bookie enters a ledger's metadata only after it has every entry, and an absent bookie leaves it only
+ * for a replacement. One thread calls {@link #repairLedgers}, which blocks.
+ */
+public final class LedgerRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
+    /** Present in the custom metadata of a ledger once each bookie of its ensemble was found to have every entry. */
+    private static final String VERIFIED_KEY = "verified";
+
+    private final LedgerCopier copier;
+    private final LedgerCatalog catalog;
+    private final BookieRegistry registry;
+    private final int copyCount;
+    private final ConditionTimer<BookieId> absenceTimer;
+    private final RateLimiter warningLimiter = RateLimiter.create(1 / 60.0);
+    private final LongAdder restoredLedgerCount = new LongAdder();
+
+    public LedgerRepair(LedgerCopier copier, LedgerCatalog catalog, BookieRegistry registry, MaintenanceConfig config) {
+        this.copier = copier;
+        this.catalog = catalog;
+        this.registry = registry;
+        copyCount = config.copyCount();
+        absenceTimer = new ConditionTimer<>(config.clock(), config.absenceTimeout());
+    }
+
+    public long getRestoredLedgerCount() {
+        return restoredLedgerCount.sum();
+    }
+
+    public void repairLedgers(List<Versioned<LedgerMetadata>> ledgers) {
+        Set<BookieId> running = registry.selectBookies(Registration::isRunning);
+        Set<BookieId> writable = registry.selectBookies(Registration::isWritable);
+        Set<BookieId> lost = absenceTimer.selectTimedOutKeys(ledgers.stream()
+                .flatMap(ledger -> listBookies(ledger.getValue()).stream())
+                .filter(bookie -> !running.contains(bookie))
+                .collect(Collectors.toSet()));
+        for (Versioned<LedgerMetadata> versioned : ledgers) {
+            LedgerMetadata ledger = versioned.getValue();
+            boolean awaitsRestart = listBookies(ledger).stream()
+                    .anyMatch(bookie -> !running.contains(bookie) && !lost.contains(bookie));
+            if (!ledger.isClosed() || ledger.getLastEntryId() < 0 || awaitsRestart) {
+                continue;
+            }
+            try {
+                repairLedger(ledger, versioned.getVersion(), chooseTargets(ledger, running, writable));
+            } catch (LtqException e) {
+                if (Thread.currentThread().isInterrupted()) {
+                    return;
+                }
+                if (e.getCode() != ErrorCode.QUERY_NOT_FOUND && warningLimiter.tryAcquire()) {
+                    LOG.warn("{}; the repair is retried", e.getMessage());
+                }
+            }
+        }
+    }
+
+    /** Returns up to {@code copyCount} running bookies that have or can receive a copy, the present holders first. */
+    private List<BookieId> chooseTargets(LedgerMetadata ledger, Set<BookieId> running, Set<BookieId> writable) {
+        List<BookieId> spares = new ArrayList<>(writable);
+        Collections.shuffle(spares);
+        Stream<BookieId> holders =
+                listBookies(ledger).stream().filter(isVerified(ledger) ? running::contains : writable::contains);
+        return Stream.concat(holders, spares.stream())
+                .distinct()
+                .limit(copyCount)
+                .toList();
+    }
+
+    private void repairLedger(LedgerMetadata ledger, Version version, List<BookieId> targets) {
+        List<BookieId> holders = listBookies(ledger);
+        boolean isComplete = targets.size() == copyCount;
+        if (holders.containsAll(targets) && (isVerified(ledger) || !isComplete)) {
+            return;
+        }
+        int copiedEntryCount = targets.stream()
+                .mapToInt(target -> copier.copyMissingEntries(ledger, target))
+                .sum();
+        List<BookieId> ensemble = Stream.concat(targets.stream(), holders.stream())
+                .distinct()
+                .limit(copyCount)
+                .toList();
+        if (catalog.updateLedger(replaceEnsemble(ledger, ensemble, isComplete), version)
+                        .isPresent()
+                && copiedEntryCount > 0) {
+            restoredLedgerCount.increment();
+        }
+    }
+
+    private static LedgerMetadata replaceEnsemble(LedgerMetadata ledger, List<BookieId> ensemble, boolean isVerified) {
+        Map<String, byte[]> customMetadata = new HashMap<>(ledger.getCustomMetadata());
+        customMetadata.compute(VERIFIED_KEY, (key, previous) -> isVerified ? new byte[0] : null);
+        return LedgerMetadataBuilder.create()
+                .withId(ledger.getLedgerId())
+                .withDigestType(ledger.getDigestType())
+                .withPassword(ledger.getPassword())
+                .withEnsembleSize(ensemble.size())
+                .withWriteQuorumSize(ensemble.size())
+                .withAckQuorumSize(ledger.getAckQuorumSize())
+                .newEnsembleEntry(0, ensemble)
+                .withClosedState()
+                .withLastEntryId(ledger.getLastEntryId())
+                .withLength(ledger.getLength())
+                .withCustomMetadata(customMetadata)
+                .build();
+    }
+
+    private static boolean isVerified(LedgerMetadata ledger) {
+        return ledger.getCustomMetadata().containsKey(VERIFIED_KEY);
+    }
+
+    private static List<BookieId> listBookies(LedgerMetadata ledger) {
+        return ledger.getAllEnsembles().values().stream()
+                .<BookieId>flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,87 @@
+package io.ltq.cluster.log.metadata;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
+import org.apache.bookkeeper.versioning.LongVersion;
+import org.apache.bookkeeper.versioning.Version;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.zookeeper.CreateMode;
+
+/** The metadata of all ledgers, one ZooKeeper node each, in BookKeeper's encoding. Thread-safe; methods block. */
+public final class LedgerCatalog {
+    private static final String ROOT = "/ledgers";
+    private static final LedgerMetadataSerDe CODEC = new LedgerMetadataSerDe();
+
+    private final MetadataStore store;
+
+    public LedgerCatalog(MetadataStore store) {
+        this.store = store;
+    }
+
+    public Set<Long> listLedgerIds() {
+        return store.listChildren(ROOT).stream().map(Long::valueOf).collect(Collectors.toSet());
+    }
+
+    public Optional<Versioned<LedgerMetadata>> findLedger(long ledgerId) {
+        return store.readNode(getPath(ledgerId)).map(node -> decodeLedger(ledgerId, node));
+    }
+
+    public List<Versioned<LedgerMetadata>> readLedgers(LongPredicate idFilter) {
+        return listLedgerIds().stream()
+                .filter(idFilter::test)
+                .flatMap(id -> store.readLocalNode(getPath(id)).map(node -> decodeLedger(id, node)).stream())
+                .toList();
+    }
+
+    /** Returns the stored metadata, or nothing if the id is in use. */
+    Optional<Versioned<LedgerMetadata>> createLedger(LedgerMetadata ledger) {
+        return store.createNode(getPath(ledger.getLedgerId()), encodeLedger(ledger), CreateMode.PERSISTENT)
+                ? Optional.of(new Versioned<>(ledger, new LongVersion(0)))
+                : Optional.empty();
+    }
+
+    /** Returns the stored metadata, or nothing if the ledger was changed or deleted since {@code expectedVersion}. */
+    public Optional<Versioned<LedgerMetadata>> updateLedger(LedgerMetadata ledger, Version expectedVersion) {
+        int version = toNodeVersion(expectedVersion);
+        return store.updateNode(getPath(ledger.getLedgerId()), encodeLedger(ledger), version)
+                ? Optional.of(new Versioned<>(ledger, new LongVersion(version + 1L)))
+                : Optional.empty();
+    }
+
+    /** Deletes the metadata, after which the garbage collector of each bookie deletes the entries. */
+    public void deleteLedger(long ledgerId, Version expectedVersion) {
+        store.deleteNode(getPath(ledgerId), toNodeVersion(expectedVersion));
+    }
+
+    private static int toNodeVersion(Version version) {
+        return Math.toIntExact(((LongVersion) version).getLongVersion());
+    }
+
+    private static byte[] encodeLedger(LedgerMetadata ledger) {
+        try {
+            return CODEC.serialize(ledger);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Versioned<LedgerMetadata> decodeLedger(long ledgerId, MetadataStore.Node node) {
+        try {
+            return new Versioned<>(
+                    CODEC.parseConfig(node.data(), ledgerId, Optional.empty()), new LongVersion(node.version()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String getPath(long ledgerId) {
+        return ROOT + "/" + ledgerId;
+    }
+}

@@ -1,0 +1,103 @@
+package io.ltq.cluster.log.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Version;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/** Adapts {@link BookieRegistry} to the interface from which BookKeeper's client picks and resolves bookies. */
+public final class RegistryClient implements RegistrationClient {
+    private final BookieRegistry registry;
+    private final String nodeId;
+    private final int copyCount;
+    private volatile Set<BookieId> candidates = Set.of();
+
+    public RegistryClient(BookieRegistry registry, String nodeId, int copyCount) {
+        this.registry = registry;
+        this.nodeId = nodeId;
+        this.copyCount = copyCount;
+        registry.addListener(() -> candidates = selectCandidates());
+    }
+
+    /** Returns the bookies on which this node may place a ledger. */
+    public Set<BookieId> getCandidates() {
+        return candidates;
+    }
+
+    /**
+     * Omits this node's own bookie where enough others exist: the crash of a writer
+     * then costs no copy, and its ledger stays recoverable through the crash of any second node.
+     */
+    private Set<BookieId> selectCandidates() {
+        Set<BookieId> others = registry.selectBookies(
+                node -> node.isWritable() && !node.nodeId().equals(nodeId));
+        return others.size() >= copyCount ? others : registry.selectBookies(Registration::isWritable);
+    }
+
+    /** The client disconnects from a former candidate unless it is listed as read-only, so all running bookies are. */
+    private Set<BookieId> selectRunningBookies() {
+        return registry.selectBookies(Registration::isRunning);
+    }
+
+    @Override
+    public CompletableFuture<Versioned<BookieServiceInfo>> getBookieServiceInfo(BookieId bookieId) {
+        for (Registration node : registry.getRegistrations()) {
+            if (node.isRunning() && node.diskId().equals(bookieId.getId())) {
+                BookieServiceInfo.Endpoint endpoint = new BookieServiceInfo.Endpoint(
+                        node.diskId(), node.port(), node.host(), "bookie-rpc", List.of(), List.of());
+                return createResult(new BookieServiceInfo(Map.of(), List.of(endpoint)));
+            }
+        }
+        return CompletableFuture.failedFuture(new BKException.BKBookieHandleNotAvailableException());
+    }
+
+    @Override
+    public CompletableFuture<Versioned<Set<BookieId>>> getWritableBookies() {
+        return createResult(candidates);
+    }
+
+    @Override
+    public CompletableFuture<Versioned<Set<BookieId>>> getReadOnlyBookies() {
+        return createResult(selectRunningBookies());
+    }
+
+    @Override
+    public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
+        return createResult(selectRunningBookies());
+    }
+
+    @Override
+    public CompletableFuture<Void> watchWritableBookies(RegistrationListener listener) {
+        return watchBookies(listener, this::getCandidates);
+    }
+
+    @Override
+    public CompletableFuture<Void> watchReadOnlyBookies(RegistrationListener listener) {
+        return watchBookies(listener, this::selectRunningBookies);
+    }
+
+    private CompletableFuture<Void> watchBookies(RegistrationListener listener, Supplier<Set<BookieId>> bookies) {
+        registry.addListener(() -> listener.onBookiesChanged(new Versioned<>(bookies.get(), Version.ANY)));
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public void unwatchWritableBookies(RegistrationListener listener) {}
+
+    @Override
+    public void unwatchReadOnlyBookies(RegistrationListener listener) {}
+
+    @Override
+    public void close() {}
+
+    private static <T> CompletableFuture<Versioned<T>> createResult(T value) {
+        return CompletableFuture.completedFuture(new Versioned<>(value, Version.ANY));
+    }
+}

@@ -1,0 +1,68 @@
+package io.ltq.cluster.log.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.cluster.log.metadata.BookieRegistry;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.auth.AuthCallbacks;
+import org.apache.bookkeeper.auth.AuthToken;
+import org.apache.bookkeeper.auth.ClientAuthProvider;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.proto.ClientConnectionPeer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's side of the handshake: it disconnects from a bookie whose id is not in its registry.
+ *
+ * <p>BookKeeper's requests do not name the bookie that they are for. A client with an outdated registry could otherwise
+ * take the empty successor of a bookie for the bookie itself, and so miss entries or bypass a fence. Instantiated by
+ * reflection.
+ */
+public final class ClientHandshake implements ClientAuthProvider.Factory {
+    static final String REGISTRY_PROPERTY = "ltq.bookieRegistry";
+
+    private @Nullable BookieRegistry registry;
+    private boolean usesTls;
+
+    @Override
+    public void init(ClientConfiguration configuration) {
+        registry = (BookieRegistry) configuration.getProperty(REGISTRY_PROPERTY);
+        usesTls = configuration.containsKey(BookieTlsFactory.CONTEXTS_PROPERTY);
+    }
+
+    @Override
+    public ClientAuthProvider newProvider(
+            ClientConnectionPeer connection, AuthCallbacks.GenericCallback<Void> completion) {
+        CompletableFuture<Void> transportReady = usesTls ? new CompletableFuture<>() : CompletableFuture.allOf();
+        return new ClientAuthProvider() {
+            @Override
+            public void init(AuthCallbacks.GenericCallback<AuthToken> request) {
+                transportReady.thenRun(
+                        () -> request.operationComplete(BKException.Code.OK, AuthToken.wrap(new byte[0])));
+            }
+
+            @Override
+            public void onProtocolUpgrade() {
+                transportReady.complete(null);
+            }
+
+            @Override
+            public void process(AuthToken reply, AuthCallbacks.GenericCallback<AuthToken> request) {
+                String bookieId = new String(reply.getData(), UTF_8);
+                if (requireNonNull(registry).getRegistrations().stream()
+                        .anyMatch(node -> node.diskId().equals(bookieId))) {
+                    completion.operationComplete(BKException.Code.OK, null);
+                } else {
+                    connection.disconnect();
+                }
+            }
+        };
+    }
+
+    @Override
+    public String getPluginName() {
+        return BookieSecurity.PLUGIN_NAME;
+    }
+}

@@ -1,0 +1,265 @@
+package io.ltq.cluster.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.log.QueryLogStore.WritableLog;
+import io.ltq.cluster.log.bookie.DiskSpace;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.MetadataStore;
+import io.ltq.engine.spi.TimeSource;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.awaitility.Awaitility;
+
+/** A ZooKeeper server and log stores with real bookies in this JVM, on a clock that a test can advance. */
+final class LogCluster implements AutoCloseable {
+    static final String HOST = "127.0.0.1";
+    static final Duration RETENTION = LogStoreConfig.DEFAULT_RETENTION;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path directory;
+    private final ServerCnxnFactory zooKeeperServer;
+    private final CuratorFramework zooKeeper;
+    private final Map<String, BookKeeperLogStore> stores = new ConcurrentHashMap<>();
+    private final Map<String, Integer> firstPorts = new HashMap<>();
+    private final Map<Path, DiskSpace> diskSpaces = new ConcurrentHashMap<>();
+    private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private final LogTuning tuning = new LogTuning(
+            LogTuning.DEFAULT.commitInterval(),
+            LogTuning.DEFAULT.absenceTimeout(),
+            new OffsetClock(),
+            path -> diskSpaces.getOrDefault(path, DiskSpace.SUFFICIENT));
+    private int copyCount = LogStoreConfig.DEFAULT_COPY_COUNT;
+    private ClusterCertificates certificates;
+
+    LogCluster(Path directory) throws IOException, InterruptedException {
+        this.directory = directory;
+        File dataDirectory =
+                Files.createDirectories(directory.resolve("zookeeper")).toFile();
+        ZooKeeperServer server = new ZooKeeperServer(dataDirectory, dataDirectory, 200);
+        server.setMaxSessionTimeout((int) TIMEOUT.toMillis());
+        zooKeeperServer = ServerCnxnFactory.createFactory(new InetSocketAddress(HOST, 0), 100);
+        zooKeeperServer.startup(server);
+        zooKeeper = connectClient(getConnectString(), TIMEOUT);
+    }
+
+    static CuratorFramework connectClient(String connectString, Duration sessionTimeout) throws InterruptedException {
+        int timeoutMillis = (int) sessionTimeout.toMillis();
+        CuratorFramework client =
+                CuratorFrameworkFactory.newClient(connectString, timeoutMillis, timeoutMillis, new RetryNTimes(3, 100));
+        client.start();
+        client.blockUntilConnected();
+        return client;
+    }
+
+    String getConnectString() {
+        return HOST + ":" + zooKeeperServer.getLocalPort();
+    }
+
+    MetadataStore getMetadata() {
+        return new MetadataStore(zooKeeper);
+    }
+
+    /** Returns the metadata of the ledger in which the query was created. */
+    Optional<LedgerMetadata> findFirstLedger(String queryId) {
+        return new LedgerCatalog(getMetadata())
+                .findLedger(QueryId.parseId(queryId).location().ledgerId())
+                .map(Versioned::getValue);
+    }
+
+    /** Applies to the nodes started from now on. */
+    void setCopyCount(int copyCount) {
+        this.copyCount = copyCount;
+    }
+
+    /** Applies to the nodes started from now on. */
+    void setCertificates(ClusterCertificates certificates) {
+        this.certificates = certificates;
+    }
+
+    void setDiskSpace(String nodeId, DiskSpace space) {
+        diskSpaces.put(getDirectory(nodeId), space);
+    }
+
+    void advanceClock(Duration duration) {
+        clockOffsetNanos.addAndGet(duration.toNanos());
+    }
+
+    /** Advances the clock by {@code step} before each evaluation of {@code condition}. */
+    void advanceClockUntil(Duration step, Callable<Boolean> condition) {
+        waitUntil(() -> {
+            advanceClock(step);
+            return condition.call();
+        });
+    }
+
+    Path getDirectory(String nodeId) {
+        return directory.resolve(nodeId);
+    }
+
+    /** Returns the start of a free port range below the ephemeral ports, which is the same for every start. */
+    int getFirstPort(String nodeId) {
+        return firstPorts.computeIfAbsent(
+                nodeId,
+                ignored -> new Random()
+                        .ints(2000, 2124)
+                        .map(index -> index * 8)
+                        .filter(first -> !firstPorts.containsValue(first)
+                                && IntStream.range(first, first + LogStoreConfig.PORT_COUNT)
+                                        .allMatch(LogCluster::isPortFree))
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    BookKeeperLogStore getNode(String nodeId) {
+        return stores.get(nodeId);
+    }
+
+    BookKeeperLogStore startNode(String nodeId) throws IOException {
+        LogStoreConfig config = new LogStoreConfig(
+                nodeId,
+                System.nanoTime(),
+                HOST,
+                getFirstPort(nodeId),
+                getDirectory(nodeId),
+                copyCount,
+                RETENTION,
+                certificates);
+        stores.put(nodeId, BookKeeperLogStore.start(config, zooKeeper, tuning));
+        return getNode(nodeId);
+    }
+
+    /** Starts the nodes and waits until each creates its logs on as many bookies as possible. */
+    void startNodes(String... nodeIds) throws IOException {
+        for (String nodeId : nodeIds) {
+            startNode(nodeId);
+        }
+        for (String nodeId : nodeIds) {
+            awaitEnsembleSize(nodeId, Math.min(copyCount, stores.size()));
+        }
+    }
+
+    void awaitEnsembleSize(String nodeId, int expectedSize) {
+        waitUntil(() -> {
+            WritableLog probe = getNode(nodeId).createLog().join();
+            probe.log().close();
+            return findFirstLedger(probe.queryId()).orElseThrow().getEnsembleSize() == expectedSize;
+        });
+    }
+
+    void stopNodes(String... nodeIds) {
+        Stream.of(nodeIds)
+                .map(nodeId ->
+                        CompletableFuture.runAsync(stores.remove(nodeId)::close, task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Returns an open log on {@code nodeId} in which {@code records} are durable. */
+    WritableLog writeLog(String nodeId, List<byte[]> records) {
+        WritableLog created = getNode(nodeId).createLog().join();
+        appendRecords(created, records);
+        return created;
+    }
+
+    WritableLog claimLog(String nodeId, String queryId) {
+        BookKeeperLogStore store = getNode(nodeId);
+        return store.findWriter(queryId)
+                .thenCompose(writer -> store.claimLog(queryId, writer))
+                .join();
+    }
+
+    void assertReadable(String nodeId, String queryId, List<byte[]> expected) {
+        waitUntil(() -> getNode(nodeId).readRecords(queryId).join().size() >= expected.size());
+        assertThat(getNode(nodeId).readRecords(queryId).join()).containsExactlyElementsOf(expected);
+    }
+
+    static List<byte[]> createRecords(int... sizes) {
+        List<byte[]> records = IntStream.of(sizes).mapToObj(byte[]::new).toList();
+        records.forEach(new Random(Arrays.hashCode(sizes))::nextBytes);
+        return records;
+    }
+
+    static void appendRecords(WritableLog target, List<byte[]> records) {
+        records.stream()
+                .map(target.log()::appendRecord)
+                .toList()
+                .forEach(append -> assertThat(append).succeedsWithin(TIMEOUT));
+    }
+
+    static void assertFailure(CompletableFuture<?> future, ErrorCode expectedCode) {
+        assertThat(future)
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .havingCause()
+                .isInstanceOfSatisfying(
+                        LtqException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+    }
+
+    /** Polls {@code condition}; a failed future counts as false. */
+    static void waitUntil(Callable<Boolean> condition) {
+        Awaitility.await()
+                .atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(50))
+                .dontCatchUncaughtExceptions()
+                .ignoreException(CompletionException.class)
+                .until(condition);
+    }
+
+    @Override
+    public void close() {
+        stopNodes(stores.keySet().toArray(String[]::new));
+        zooKeeper.close();
+        zooKeeperServer.shutdown();
+    }
+
+    private final class OffsetClock implements TimeSource {
+        @Override
+        public long getNanos() {
+            return System.nanoTime() + clockOffsetNanos.get();
+        }
+
+        @Override
+        public long getEpochMillis() {
+            throw new AssertionError("The query log must not read the wall clock");
+        }
+    }
+}
