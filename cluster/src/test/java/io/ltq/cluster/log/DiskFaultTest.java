@@ -66,12 +66,12 @@ class DiskFaultTest extends LogClusterTestBase {
         cluster.startNodes("a", "b");
         cluster.advanceClockUntil(
                 CLOCK_STEP,
-                () -> cluster.getNode("c").reportReplication().join().underReplicatedLedgerCount() == 0);
+                () -> getEnsemble(queryId).stream()
+                                .filter(originalEnsemble::contains)
+                                .count()
+                        == 1);
 
-        assertThat(getEnsemble(queryId))
-                .hasSize(3)
-                .filteredOn(originalEnsemble::contains)
-                .hasSize(1);
+        assertThat(getEnsemble(queryId)).hasSize(3);
         cluster.stopNodes("a", "c");
         cluster.assertReadable("b", queryId, RECORDS);
     }

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.coordinator.Coordinator;
+import io.ltq.cluster.coordinator.CoordinatorClients;
+import io.ltq.cluster.coordinator.CoordinatorConfig;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.DiskSpace;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.engine.spi.TimeSource;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,10 +34,6 @@ import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryNTimes;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZooKeeperServer;
 import org.awaitility.Awaitility;
 
 /** A ZooKeeper server and log stores with real bookies in this JVM, on a clock that a test can advance. */
@@ -47,7 +43,7 @@ final class LogCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
-    private final ServerCnxnFactory zooKeeperServer;
+    private final Coordinator coordinator;
     private final CuratorFramework zooKeeper;
     private final Map<String, BookKeeperLogStore> stores = new ConcurrentHashMap<>();
     private final Map<String, Integer> firstPorts = new HashMap<>();
@@ -63,26 +59,12 @@ final class LogCluster implements AutoCloseable {
 
     LogCluster(Path directory) throws IOException, InterruptedException {
         this.directory = directory;
-        File dataDirectory =
-                Files.createDirectories(directory.resolve("zookeeper")).toFile();
-        ZooKeeperServer server = new ZooKeeperServer(dataDirectory, dataDirectory, 200);
-        server.setMaxSessionTimeout((int) TIMEOUT.toMillis());
-        zooKeeperServer = ServerCnxnFactory.createFactory(new InetSocketAddress(HOST, 0), 100);
-        zooKeeperServer.startup(server);
-        zooKeeper = connectClient(getConnectString(), TIMEOUT);
-    }
-
-    static CuratorFramework connectClient(String connectString, Duration sessionTimeout) throws InterruptedException {
-        int timeoutMillis = (int) sessionTimeout.toMillis();
-        CuratorFramework client =
-                CuratorFrameworkFactory.newClient(connectString, timeoutMillis, timeoutMillis, new RetryNTimes(3, 100));
-        client.start();
-        client.blockUntilConnected();
-        return client;
+        coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
+        zooKeeper = new CoordinatorClients(getConnectString(), null).createCurator();
     }
 
     String getConnectString() {
-        return HOST + ":" + zooKeeperServer.getLocalPort();
+        return coordinator.getConnectString();
     }
 
     MetadataStore getMetadata() {
@@ -248,7 +230,7 @@ final class LogCluster implements AutoCloseable {
     public void close() {
         stopNodes(stores.keySet().toArray(String[]::new));
         zooKeeper.close();
-        zooKeeperServer.shutdown();
+        coordinator.close();
     }
 
     private final class OffsetClock implements TimeSource {

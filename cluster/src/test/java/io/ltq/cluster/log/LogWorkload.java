@@ -2,6 +2,7 @@ package io.ltq.cluster.log;
 
 import static io.ltq.cluster.log.LogCluster.createRecords;
 
+import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +46,7 @@ final class LogWorkload {
                 defaults.clock(),
                 defaults.diskSpaceProbe());
         BookKeeperLogStore store =
-                BookKeeperLogStore.start(config, LogCluster.connectClient(arguments[0], Duration.ofSeconds(6)), tuning);
+                BookKeeperLogStore.start(config, new CoordinatorClients(arguments[0], null).createCurator(), tuning);
         ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
         scheduler.scheduleAtFixedRate(
                 () -> store.createLog().thenAcceptAsync(log -> appendFrom(0, log, scheduler), scheduler),

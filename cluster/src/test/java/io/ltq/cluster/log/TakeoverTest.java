@@ -79,6 +79,7 @@ class TakeoverTest extends LogClusterTestBase {
         String queryId = cluster.writeLog("d", RECORDS.subList(0, 2)).queryId();
         appendRecords(cluster.claimLog("c", queryId), RECORDS.subList(2, 4));
         cluster.stopNodes("c", "d");
+        cluster.awaitEnsembleSize("b", 2);
 
         appendRecords(cluster.claimLog("b", queryId), RECORDS.subList(4, 5));
 

@@ -180,8 +180,9 @@ public final class LedgerRotation implements Closeable {
     public void close() {
         isClosed = true;
         List<CompletableFuture<?>> closes = new ArrayList<>();
-        for (LedgerWriter writer : writers) {
-            writers.remove(writer);
+        List<LedgerWriter> openWriters = List.copyOf(writers);
+        writers.clear();
+        for (LedgerWriter writer : openWriters) {
             closes.add(writer.failLedger(new BKException.BKClientClosedException())
                     .thenCompose(ignored -> writer.getHandle().closeAsync()));
         }

@@ -12,7 +12,7 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 /** Reads one log from a shared ledger, with or without stopping its writer. Thread-safe; methods block. */
 public final class LogReader {
     /** The time within which a running writer makes the close of a log visible: one paced commit and its confirmation. */
-    private static final long CLOSE_VISIBILITY_MILLIS = 100;
+    private static final Duration CLOSE_VISIBILITY_DELAY = Duration.ofMillis(100);
 
     private final LedgerClient client;
 
@@ -30,17 +30,14 @@ public final class LogReader {
      * @param isWriterRegistered whether the writer may be running, and so may just have closed the log
      */
     public List<byte[]> recoverRecords(LogLocation location, boolean isWriterRegistered) {
-        Optional<SlotScanner> closedLog = isWriterRegistered ? awaitClosedLog(location) : Optional.empty();
+        Optional<SlotScanner> closedLog = findClosedLog(location);
+        if (closedLog.isEmpty() && isWriterRegistered) {
+            Uninterruptibles.sleepUninterruptibly(CLOSE_VISIBILITY_DELAY);
+            closedLog = findClosedLog(location);
+        }
         return closedLog
                 .orElseGet(() -> createScanner(recoverLedger(location.ledgerId()), location))
                 .scanRecords();
-    }
-
-    private Optional<SlotScanner> awaitClosedLog(LogLocation location) {
-        return findClosedLog(location).or(() -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(CLOSE_VISIBILITY_MILLIS));
-            return findClosedLog(location);
-        });
     }
 
     private Optional<SlotScanner> findClosedLog(LogLocation location) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.discover.RegistrationClient;
@@ -41,11 +40,6 @@ public final class RegistryClient implements RegistrationClient {
         return others.size() >= copyCount ? others : registry.selectBookies(Registration::isWritable);
     }
 
-    /** The client disconnects from a former candidate unless it is listed as read-only, so all running bookies are. */
-    private Set<BookieId> selectRunningBookies() {
-        return registry.selectBookies(Registration::isRunning);
-    }
-
     @Override
     public CompletableFuture<Versioned<BookieServiceInfo>> getBookieServiceInfo(BookieId bookieId) {
         for (Registration node : registry.getRegistrations()) {
@@ -65,27 +59,24 @@ public final class RegistryClient implements RegistrationClient {
 
     @Override
     public CompletableFuture<Versioned<Set<BookieId>>> getReadOnlyBookies() {
-        return createResult(selectRunningBookies());
+        return createResult(Set.of());
     }
 
     @Override
     public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
-        return createResult(selectRunningBookies());
+        return createResult(registry.selectBookies(Registration::isRunning));
     }
 
     @Override
     public CompletableFuture<Void> watchWritableBookies(RegistrationListener listener) {
-        return watchBookies(listener, this::getCandidates);
+        registry.addListener(() -> listener.onBookiesChanged(new Versioned<>(candidates, Version.ANY)));
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public CompletableFuture<Void> watchReadOnlyBookies(RegistrationListener listener) {
-        return watchBookies(listener, this::selectRunningBookies);
-    }
-
-    private CompletableFuture<Void> watchBookies(RegistrationListener listener, Supplier<Set<BookieId>> bookies) {
-        registry.addListener(() -> listener.onBookiesChanged(new Versioned<>(bookies.get(), Version.ANY)));
-        return CompletableFuture.allOf();
+        // No bookie is ever read-only.
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

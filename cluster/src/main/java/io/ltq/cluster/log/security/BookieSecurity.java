@@ -2,10 +2,7 @@ package io.ltq.cluster.log.security;
 
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.log.metadata.BookieRegistry;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.net.InetAddress;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -22,27 +19,12 @@ public final class BookieSecurity {
     }
 
     public static BookieSecurity of(String host, @Nullable ClusterCertificates certificates) throws IOException {
-        if (certificates != null) {
-            return new BookieSecurity(new BookieTlsFactory.Contexts(
-                    SslContextBuilder.forServer(
-                                    certificates.getCertificateFile().toFile(),
-                                    certificates.getKeyFile().toFile())
-                            .trustManager(certificates.getAuthorityFile().toFile())
-                            .clientAuth(ClientAuth.REQUIRE)
-                            .build(),
-                    SslContextBuilder.forClient()
-                            .keyManager(
-                                    certificates.getCertificateFile().toFile(),
-                                    certificates.getKeyFile().toFile())
-                            .trustManager(certificates.getAuthorityFile().toFile())
-                            .endpointIdentificationAlgorithm(null)
-                            .build()));
-        }
-        if (!InetAddress.getByName(host).isLoopbackAddress()) {
-            throw new IllegalArgumentException("A bookie on the non-loopback host " + host
-                    + " requires cluster certificates; create them with 'ltq cluster certificates'");
-        }
-        return new BookieSecurity(null);
+        ClusterCertificates.requireBeyondLoopback(host, certificates);
+        return new BookieSecurity(
+                certificates == null
+                        ? null
+                        : new BookieTlsFactory.Contexts(
+                                certificates.createServerContext(), certificates.createClientContext()));
     }
 
     public void configureServer(ServerConfiguration configuration) {

@@ -35,7 +35,8 @@ public final class ClientHandshake implements ClientAuthProvider.Factory {
     @Override
     public ClientAuthProvider newProvider(
             ClientConnectionPeer connection, AuthCallbacks.GenericCallback<Void> completion) {
-        CompletableFuture<Void> transportReady = usesTls ? new CompletableFuture<>() : CompletableFuture.allOf();
+        CompletableFuture<Void> transportReady =
+                usesTls ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
         return new ClientAuthProvider() {
             @Override
             public void init(AuthCallbacks.GenericCallback<AuthToken> request) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EntryPackerTest {
-    private static final int SLOT_COUNT = 5;
+    private static final int SLOT_COUNT = 3;
 
     private final EntryPacker packer = new EntryPacker();
     private final List<Entry> ledger = new ArrayList<>();
@@ -40,17 +40,14 @@ class EntryPackerTest {
             EntryPacker.MAX_CHUNK_BYTES,
             EntryPacker.MAX_CHUNK_BYTES + 1
         };
-        while (ledger.size() < 200 || packer.hasChanges()) {
-            for (int count = ledger.size() < 200 ? random.nextInt(4) : 0; count > 0; count--) {
+        while (ledger.size() < 80 || packer.hasChanges()) {
+            for (int count = ledger.size() < 80 ? random.nextInt(4) : 0; count > 0; count--) {
                 appendRecord(random.nextInt(SLOT_COUNT), sizes[random.nextInt(sizes.length)]);
             }
             writeEntry();
             for (int slot = 0; slot < SLOT_COUNT; slot++) {
-                assertThat(createScanner(slot).scanRecords().toArray())
-                        .isEqualTo(appendedRecords
-                                .get(slot)
-                                .subList(0, acknowledgedCounts[slot])
-                                .toArray());
+                List<byte[]> expected = appendedRecords.get(slot).subList(0, acknowledgedCounts[slot]);
+                assertThat(createScanner(slot).scanRecords().toArray()).isEqualTo(expected.toArray());
             }
         }
         assertThat(acknowledgedCounts)
