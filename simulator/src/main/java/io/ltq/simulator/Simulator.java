@@ -20,7 +20,6 @@ import io.ltq.simulator.world.WorldSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,9 +137,11 @@ public final class Simulator implements AutoCloseable {
 
     /** Writes the CA certificate to {@code caFile} if the pods use TLS, and returns the complete options. */
     public EngineSettings exportEngineSettings(Path caFile) throws IOException {
-        return tlsIdentity == null
-                ? getEngineSettings()
-                : EngineSettings.of(content, Files.writeString(caFile, tlsIdentity.getCaCertificatePem()));
+        if (tlsIdentity == null) {
+            return getEngineSettings();
+        }
+        tlsIdentity.writeCaCertificate(caFile);
+        return EngineSettings.of(content, caFile);
     }
 
     public SimulatorReport getReport() {
