@@ -1,0 +1,62 @@
+package io.ltq.fetch;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The fetch settings that may differ between nodes.
+ *
+ * @param cacheBytes the bound on stored responses
+ * @param maxDocumentBytes the bound on one body, before and after content decoding
+ * @param maxConnections the bound on connections to all pod servers
+ * @param maxFlushInterval for how long a busy event loop collects HTTP/2 requests before it writes them
+ * @param hedgeDelay after how long an unanswered request is repeated with a spare permit; zero for never
+ * @param extraCaCertificates certificates to trust in addition to the platform's
+ */
+public record FetchConfig(
+        long cacheBytes,
+        int maxDocumentBytes,
+        int maxConnections,
+        Duration maxFlushInterval,
+        Duration hedgeDelay,
+        List<X509Certificate> extraCaCertificates) {
+    static final int MIB = 1024 * 1024;
+
+    private static final int MAX_DOCUMENT_MIB = 1024;
+    private static final int MAX_FLUSH_INTERVAL_MS = 50;
+
+    public static final FetchConfig DEFAULT = new FetchConfig(
+            Math.min(512L * MIB, Runtime.getRuntime().maxMemory() / 16),
+            32 * MIB,
+            computeDefaultMaxConnections(),
+            Duration.ofMillis(8),
+            Duration.ZERO,
+            List.of());
+
+    public FetchConfig {
+        requireRange(
+                "The cache size in bytes", cacheBytes, 0, Runtime.getRuntime().maxMemory() / 2);
+        requireRange("The maximum document size in bytes", maxDocumentBytes, 1, MAX_DOCUMENT_MIB * (long) MIB);
+        requireRange("The maximum number of pod connections", maxConnections, 1, Integer.MAX_VALUE);
+        requireRange("The flush interval in milliseconds", maxFlushInterval.toMillis(), 0, MAX_FLUSH_INTERVAL_MS);
+        requireRange("The hedge delay in milliseconds", hedgeDelay.toMillis(), 0, Integer.MAX_VALUE);
+        extraCaCertificates = List.copyOf(extraCaCertificates);
+    }
+
+    /** Leaves an eighth of the descriptors to clients, peers and files, and stays within Linux's ephemeral ports. */
+    private static int computeDefaultMaxConnections() {
+        long descriptorLimit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : 8192;
+        return (int) Math.min(descriptorLimit / 8 * 7, 28_000);
+    }
+
+    private static void requireRange(String description, long value, long min, long max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(description + " must be in [" + min + ", " + max + "], got " + value);
+        }
+    }
+}

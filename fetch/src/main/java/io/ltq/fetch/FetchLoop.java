@@ -1,0 +1,189 @@
+package io.ltq.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.http.Connector;
+import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.PodHttpClient;
+import io.ltq.fetch.pod.PodLocation;
+import io.ltq.fetch.pod.PodLocator;
+import io.ltq.fetch.schedule.PodScheduler;
+import io.ltq.fetch.schedule.RunningClock;
+import io.ltq.fetch.schedule.SchedulerHost;
+import io.ltq.fetch.schedule.Waiter;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.AbstractEventExecutor;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Runs a scheduler and an HTTP client on one event loop, and decides when to write. An idle loop writes at once. A busy
+ * one writes HTTP/2 requests on its tick, whose period grows with demand, and is not woken for new work in between.
+ * Confined to its event loop, except where a method says otherwise.
+ */
+final class FetchLoop implements SchedulerHost {
+    /** The demand per second from which requests are batched. Below it, a batch would rarely hold two pods. */
+    private static final int MIN_BATCHING_DEMAND = 3000;
+    /** The demand per second at which the flush interval reaches its maximum. */
+    private static final int FULL_BATCHING_DEMAND = 10_000;
+
+    private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
+
+    final FetchCounters counters = new FetchCounters();
+    final PodScheduler scheduler;
+    private final EventLoop eventLoop;
+    private final LoopRouter router;
+    private final RunningClock clock;
+    private final PodHttpClient client;
+    private final long maxFlushIntervalNanos;
+    private final DominantOrigins dominantOrigins = new DominantOrigins();
+
+    private final Queue<List<Waiter>> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean workScheduled = new AtomicBoolean();
+    private final Runnable workTask = this::runWork;
+    private volatile boolean batching;
+    private boolean closed;
+
+    /** The parts that all loops of a fetcher share. */
+    record SharedParts(
+            FetchConfig config,
+            LoopRouter router,
+            SendAuthority authority,
+            ResponseCache cache,
+            TimeSource timeSource) {}
+
+    FetchLoop(EventLoop eventLoop, Connector connector, SharedParts shared) {
+        this.eventLoop = eventLoop;
+        router = shared.router();
+        maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
+        clock = new RunningClock(shared.timeSource());
+        client = new PodHttpClient(connector, clock, counters, this::scheduleWork);
+        scheduler = new PodScheduler(
+                this,
+                shared.authority(),
+                shared.cache(),
+                clock,
+                counters,
+                shared.config().hedgeDelay());
+    }
+
+    /** Thread-safe. */
+    void startTicks() {
+        eventLoop.execute(this::runTick);
+    }
+
+    /** Takes new requests of a session. Thread-safe. */
+    void submitWaiters(List<Waiter> waiters) {
+        inbox.add(waiters);
+        scheduleWork();
+    }
+
+    /** Thread-safe. */
+    CompletableFuture<Void> stopUnauthorizedSends() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    clock.updateTime();
+                    client.resetUnauthorizedConnections();
+                },
+                eventLoop);
+    }
+
+    /** Thread-safe. */
+    void closeLoop() {
+        if (!eventLoop.isShuttingDown()) {
+            eventLoop.execute(() -> {
+                closed = true;
+                client.close();
+            });
+        }
+    }
+
+    @Override
+    public PodLocator getLocator() {
+        return router.getLocator();
+    }
+
+    @Override
+    public void sendExchange(Exchange exchange) {
+        client.submitExchange(exchange);
+    }
+
+    @Override
+    public void resubmitWaiter(Waiter waiter) {
+        submitWaiters(List.of(waiter));
+    }
+
+    private void scheduleWork() {
+        if (workScheduled.get() || workScheduled.getAndSet(true) || eventLoop.isShuttingDown()) {
+            return;
+        }
+        if (batching && eventLoop instanceof AbstractEventExecutor executor) {
+            executor.lazyExecute(workTask);
+        } else {
+            eventLoop.execute(workTask);
+        }
+    }
+
+    private void runWork() {
+        if (closed) {
+            return;
+        }
+        try {
+            clock.updateTime();
+            for (List<Waiter> waiters = inbox.poll(); waiters != null; waiters = inbox.poll()) {
+                waiters.forEach(this::acceptWaiter);
+            }
+            client.sendRequests(!batching);
+        } finally {
+            workScheduled.set(false);
+            if (!inbox.isEmpty()) {
+                scheduleWork();
+            }
+        }
+    }
+
+    private void acceptWaiter(Waiter waiter) {
+        if (waiter.markCounted()) {
+            counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
+        }
+        boolean relocated = waiter.updateLocation(router.getLocator());
+        FetchLoop home = router.getLoops().get(router.getHomeIndex(waiter));
+        FetchLoop hashed = router.getLoops().get(router.getHashIndex(waiter));
+        PodLocation location = waiter.getLocation();
+        if (relocated) {
+            home.resubmitWaiter(waiter);
+        } else if (equals(home)
+                && location.matchedPattern()
+                && location.originIndex() >= 0
+                && dominantOrigins.recordDemand(location.rules().origin(), clock.getNanos())
+                && !equals(hashed)
+                && !scheduler.containsPod(location.podKey())) {
+            hashed.resubmitWaiter(waiter);
+        } else {
+            scheduler.submitWaiter(waiter);
+        }
+    }
+
+    private void runTick() {
+        if (closed) {
+            return;
+        }
+        int demand = scheduler.getDemandPerSecond();
+        batching = demand >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
+        long unbatchedPeriodNanos = demand > 0 ? ACTIVE_TICK_NANOS : RunningClock.MAX_TICK_NANOS;
+        long periodNanos = batching
+                ? maxFlushIntervalNanos * Math.min(demand, FULL_BATCHING_DEMAND) / FULL_BATCHING_DEMAND
+                : unbatchedPeriodNanos;
+        eventLoop.schedule(this::runTick, periodNanos, NANOSECONDS);
+        clock.updateTime();
+        scheduler.runTimers();
+        client.maintainConnections();
+        client.sendRequests(true);
+    }
+}

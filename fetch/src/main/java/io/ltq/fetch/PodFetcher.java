@@ -1,0 +1,138 @@
+package io.ltq.fetch;
+
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.credential.Credential;
+import io.ltq.fetch.credential.CredentialRegistry;
+import io.ltq.fetch.http.ClientResources;
+import io.ltq.fetch.http.Connector;
+import io.ltq.fetch.http.DnsHostResolver;
+import io.ltq.fetch.http.HostResolver;
+import io.ltq.fetch.http.IssuerHttpClient;
+import io.ltq.fetch.schedule.Requester;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pod owner: fetches documents within the pod limit and the sharing rules. Each pod's state lives on one of the
+ * event loops, which the caller owns and may share with other work. Thread-safe; no method blocks.
+ */
+public final class PodFetcher implements DocumentFetcher, AutoCloseable {
+    private final TimeSource timeSource;
+    private final LoopRouter router;
+    private final ClientResources resources;
+    private final ResponseCache cache;
+    private final CredentialRegistry credentials;
+
+    /**
+     * Starts a fetcher.
+     *
+     * @param policySupplier returns the same instance until the policy changes; after a change of pod patterns,
+     *     {@code authority} must grant no permits until those in use are free
+     * @param eventLoops a group from {@link Transports}
+     */
+    public PodFetcher(
+            FetchConfig config,
+            Supplier<FetchPolicy> policySupplier,
+            SendAuthority authority,
+            EventLoopGroup eventLoops,
+            TimeSource timeSource) {
+        this(config, policySupplier, authority, eventLoops, timeSource, DnsHostResolver::new);
+    }
+
+    PodFetcher(
+            FetchConfig config,
+            Supplier<FetchPolicy> policySupplier,
+            SendAuthority authority,
+            EventLoopGroup eventLoops,
+            TimeSource timeSource,
+            Function<EventLoop, HostResolver> resolverFactory) {
+        this.timeSource = timeSource;
+        router = new LoopRouter(policySupplier);
+        resources = new ClientResources(config);
+        cache = new ResponseCache(config.cacheBytes(), timeSource);
+        FetchLoop.SharedParts shared = new FetchLoop.SharedParts(config, router, authority, cache, timeSource);
+        List<Connector> connectors = new ArrayList<>();
+        for (EventExecutor executor : eventLoops) {
+            EventLoop eventLoop = (EventLoop) executor;
+            Connector connector = new Connector(eventLoop, resolverFactory.apply(eventLoop), resources);
+            connectors.add(connector);
+            router.addLoop(new FetchLoop(eventLoop, connector, shared));
+        }
+        credentials = new CredentialRegistry(new IssuerHttpClient(connectors.get(0), router::getLocator), timeSource);
+        router.getLoops().forEach(FetchLoop::startTicks);
+    }
+
+    @Override
+    public FetchSession openSession(FetchContext context, FetchListener listener) {
+        return openSession(context, listener, null);
+    }
+
+    /**
+     * Opens a session that passes the id of an unsent request to {@code returnListener}, instead of a result, once its
+     * shard has no permits and {@link SendAuthority#isOwnedElsewhere}.
+     */
+    public FetchSession openSession(
+            FetchContext context, FetchListener listener, @Nullable IntConsumer returnListener) {
+        Credential credential =
+                context.credential() == null ? null : credentials.prepareCredential(context.credential());
+        return new PodSession(
+                new Requester(context, credential, listener, returnListener), listener, router, timeSource);
+    }
+
+    /** Completes once no request of a shard without permits is between its check and its write, or partly written. */
+    public CompletableFuture<Void> stopUnauthorizedSends() {
+        return CompletableFuture.allOf(
+                router.getLoops().stream().map(FetchLoop::stopUnauthorizedSends).toArray(CompletableFuture[]::new));
+    }
+
+    public long getCount(FetchCounter counter) {
+        long count = 0;
+        for (FetchLoop loop : router.getLoops()) {
+            count += loop.counters.getCount(counter);
+        }
+        return count;
+    }
+
+    /** Returns the number of requested documents that have no result yet. */
+    public long getOpenDocumentCount() {
+        long endedCount = getCount(FetchCounter.DOCUMENTS_ENDED);
+        return getCount(FetchCounter.DOCUMENTS_REQUESTED) - endedCount;
+    }
+
+    public int getConnectionCount() {
+        return resources.getConnectionCount();
+    }
+
+    public long getCacheBytes() {
+        return cache.getSizeBytes();
+    }
+
+    /** Returns the pods for which queries asked most in the previous second, and at least as often as their limit. */
+    public List<PodLoad> getHottestPods(int limit) {
+        return router.getLoops().stream()
+                .flatMap(loop -> loop.scheduler.getHottestPods().stream())
+                .sorted(Comparator.comparingInt(PodLoad::demandPerSecond).reversed())
+                .limit(limit)
+                .toList();
+    }
+
+    /** Resets all connections. Open requests get no result. */
+    @Override
+    public void close() {
+        router.getLoops().forEach(FetchLoop::closeLoop);
+    }
+}

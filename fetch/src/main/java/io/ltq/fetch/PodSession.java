@@ -1,0 +1,70 @@
+package io.ltq.fetch;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.schedule.Requester;
+import io.ltq.fetch.schedule.Waiter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a query's requests into one batch per event loop. */
+final class PodSession implements FetchSession {
+    private static final FetchResult MALFORMED_URL = new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0);
+
+    private final Requester requester;
+    private final FetchListener listener;
+    private final LoopRouter router;
+    private final TimeSource timeSource;
+    private final List<@Nullable List<Waiter>> batches;
+
+    PodSession(Requester requester, FetchListener listener, LoopRouter router, TimeSource timeSource) {
+        this.requester = requester;
+        this.listener = listener;
+        this.router = router;
+        this.timeSource = timeSource;
+        batches = new ArrayList<>(Collections.nCopies(router.getLoops().size(), null));
+    }
+
+    @Override
+    public void requestDocument(int requestId, String iri) {
+        DocumentUrl url = DocumentUrl.parse(iri);
+        if (url == null) {
+            listener.onResult(requestId, MALFORMED_URL);
+            return;
+        }
+        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator());
+        int loopIndex = router.getHomeIndex(waiter);
+        List<Waiter> batch = batches.get(loopIndex);
+        if (batch == null) {
+            batch = new ArrayList<>();
+            batches.set(loopIndex, batch);
+        }
+        batch.add(waiter);
+    }
+
+    @Override
+    public void flushRequests() {
+        for (int loopIndex = 0; loopIndex < batches.size(); loopIndex++) {
+            List<Waiter> batch = batches.set(loopIndex, null);
+            if (batch != null) {
+                router.getLoops().get(loopIndex).submitWaiters(batch);
+            }
+        }
+    }
+
+    @Override
+    public long getFaultDelayNanos() {
+        return requester.getFaultDelayNanos(timeSource.getNanos());
+    }
+
+    @Override
+    public void close() {
+        requester.closeSession();
+    }
+}

@@ -1,0 +1,116 @@
+package io.ltq.fetch.cache;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.api.Access;
+import io.ltq.api.Reason;
+import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.http.Body;
+import io.ltq.fetch.http.ResponseHead;
+import io.ltq.fetch.http.ResponseHead.Field;
+import io.ltq.fetch.pod.DocumentUrl;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.jena.rfc3986.IRI3986;
+import org.apache.jena.rfc3986.IRIParseException;
+import org.jspecify.annotations.Nullable;
+
+/** Maps HTTP responses to the outcomes of the manifest. Confined to one event loop. */
+public final class ResponseInterpreter {
+    private static final int MAX_MEMO_SIZE = 512;
+
+    /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
+    public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
+
+    private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
+
+    /** Returns whether the body is data. The RDF body of an error status is not. */
+    public static boolean hasRdfBody(ResponseHead head) {
+        return (head.getStatus() == 200 || head.getStatus() == 203)
+                && RdfSyntax.findByContentType(getContentType(head)) != null;
+    }
+
+    /** Interprets a response for which {@link #hasRdfBody} holds. */
+    public PodResponse interpretDocument(SentRequest request, ResponseHead head, Body body) {
+        return createDocument(request, head, body, getContentType(head));
+    }
+
+    /** Interprets any other response. {@code revalidated} is the stored response whose entity tag the request had. */
+    public PodResponse interpretHead(SentRequest request, ResponseHead head, @Nullable PodResponse revalidated) {
+        int status = head.getStatus();
+        if (status == 304 && revalidated != null && revalidated.result() instanceof FetchResult.Fetched stored) {
+            return createDocument(
+                    request,
+                    revalidated.head().mergeWith(head),
+                    new Body(stored.body(), stored.sha256()),
+                    stored.contentType());
+        }
+        FetchResult result = switch (status) {
+            case 200, 203, 204 -> new FetchResult.NotRdf(getContentType(head));
+            case 301, 302, 303, 307, 308 -> resolveRedirect(request.url(), head);
+            case 401 ->
+                request.scope().isAnonymous()
+                        ? new FetchResult.Denied(status)
+                        : new FetchResult.Missed(Reason.CREDENTIAL_REJECTED, status);
+            case 403 -> new FetchResult.Denied(status);
+            case 404, 410 -> new FetchResult.Absent(status);
+            default -> new FetchResult.Missed(Reason.HTTP_ERROR, status);
+        };
+        return new PodResponse(result, request.scope(), head, getDirectives(head), request.sentAtNanos());
+    }
+
+    /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
+    public static @Nullable String resolveReference(DocumentUrl base, String fieldValue) {
+        // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
+        String reference = new String(fieldValue.getBytes(ISO_8859_1), UTF_8).split("#", 2)[0].replace(" ", "%20");
+        if (DocumentUrl.parse(reference) != null) {
+            return reference;
+        }
+        try {
+            String target = IRI3986.createSyntax(base.text())
+                    .resolve(IRI3986.createSyntax(reference))
+                    .str();
+            return DocumentUrl.parse(target) == null ? null : target;
+        } catch (IRIParseException e) {
+            return null;
+        }
+    }
+
+    private PodResponse createDocument(SentRequest request, ResponseHead head, Body body, String contentType) {
+        CacheDirectives directives = getDirectives(head);
+        boolean shared = PodResponse.canStandIn(request.scope(), head, directives);
+        FetchResult result = new FetchResult.Fetched(
+                body.bytes(),
+                contentType,
+                body.sha256(),
+                request.scope().isAnonymous() ? Access.ANONYMOUS : Access.CREDENTIALED,
+                request.sentAtMillis(),
+                request.sentAtNanos(),
+                shared ? SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
+        return new PodResponse(result, request.scope(), head, directives, request.sentAtNanos());
+    }
+
+    private CacheDirectives getDirectives(ResponseHead head) {
+        if (directivesMemo.size() >= MAX_MEMO_SIZE) {
+            directivesMemo.clear();
+        }
+        return directivesMemo.computeIfAbsent(CacheDirectives.Fields.of(head), CacheDirectives::parse);
+    }
+
+    private static FetchResult resolveRedirect(DocumentUrl url, ResponseHead head) {
+        String location = head.getField(Field.LOCATION);
+        String target = location == null ? null : resolveReference(url, location);
+        return target == null
+                ? new FetchResult.Missed(Reason.HTTP_ERROR, head.getStatus())
+                : new FetchResult.Redirected(target);
+    }
+
+    private static String getContentType(ResponseHead head) {
+        return requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
+    }
+}

@@ -1,0 +1,105 @@
+package io.ltq.fetch.cache;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.schedule.RunningClock;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * What recent responses suggest about a URL: whether to fetch it anonymously and whether to cache it. A direct-mapped
+ * table of hashes, so a document that is read once costs one store and no allocation. A collision yields a wrong hint,
+ * which may cost a request but never decides who is served. Confined to one event loop.
+ */
+public final class UrlHistory {
+    /** Whether an anonymous response is expected to stand in for a request with a credential. */
+    public enum Visibility {
+        UNKNOWN,
+        PUBLIC,
+        RESTRICTED
+    }
+
+    /** A response within this time of the previous one counts as a repetition, whatever its lifetime. */
+    public static final int REPETITION_WINDOW_MS = 2000;
+
+    /** For how long a failed anonymous attempt prevents the next, unless the server declares the document public. */
+    private static final int RESTRICTED_HINT_MS = 30_000;
+    /** A body of this size costs more to transfer again than to store. */
+    private static final int ALWAYS_CACHED_BYTES = 64 * 1024;
+
+    private static final int SLOT_COUNT = 1 << 18;
+    private static final Visibility[] VISIBILITIES = Visibility.values();
+
+    // The offsets of a slot's fields. Times are milliseconds modulo 2^32.
+    private static final int URL_HASH = 0;
+    private static final int RESPONSE_TIME = 1;
+    private static final int VISIBILITY = 2;
+    private static final int VISIBILITY_TIME = 3;
+    private static final int SLOT_LENGTH = 4;
+
+    private final int[] slots = new int[SLOT_COUNT * SLOT_LENGTH];
+    private final RunningClock clock;
+
+    public UrlHistory(RunningClock clock) {
+        this.clock = clock;
+    }
+
+    /** Returns the time since the last response for {@code url}, or {@link Long#MAX_VALUE} if none is remembered. */
+    public long getResponseAgeMillis(DocumentUrl url) {
+        int slot = getSlot(url);
+        return slots[slot + URL_HASH] == url.text().hashCode() ? getAgeMillis(slot + RESPONSE_TIME) : Long.MAX_VALUE;
+    }
+
+    public Visibility getVisibility(DocumentUrl url) {
+        int slot = getSlot(url);
+        Visibility visibility = VISIBILITIES[slots[slot + VISIBILITY]];
+        boolean expired =
+                visibility == Visibility.RESTRICTED && getAgeMillis(slot + VISIBILITY_TIME) > RESTRICTED_HINT_MS;
+        return expired || slots[slot + URL_HASH] != url.text().hashCode() ? Visibility.UNKNOWN : visibility;
+    }
+
+    /** Returns whether {@code response}, not yet recorded, is large or likely to be requested again while usable. */
+    public boolean predictsReuse(DocumentUrl url, PodResponse response) {
+        long usableMillis = Math.max(
+                SECONDS.toMillis(response.directives().lifetimeSeconds()),
+                response.scope().isAnonymous() ? REPETITION_WINDOW_MS : 0);
+        return getResponseAgeMillis(url) < usableMillis || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
+    }
+
+    public void recordResponse(DocumentUrl url, PodResponse response) {
+        int slot = getSlot(url);
+        Visibility previous = getVisibility(url);
+        slots[slot + URL_HASH] = url.text().hashCode();
+        slots[slot + RESPONSE_TIME] = getNowMillis();
+        slots[slot + VISIBILITY] = previous.ordinal();
+        // A credentialed response cannot show that a document is restricted: some servers mark them all private.
+        if (response.scope().isAnonymous()) {
+            if (!(response.result() instanceof FetchResult.Missed)) {
+                setVisibility(slot, response.canStandIn() ? Visibility.PUBLIC : Visibility.RESTRICTED);
+            }
+        } else if (response.directives().declaredPublic()
+                && response.directives().shareable()
+                && response.result() instanceof FetchResult.Fetched
+                && (previous != Visibility.RESTRICTED || getAgeMillis(slot + VISIBILITY_TIME) > REPETITION_WINDOW_MS)) {
+            setVisibility(slot, Visibility.PUBLIC);
+        }
+    }
+
+    private void setVisibility(int slot, Visibility visibility) {
+        slots[slot + VISIBILITY] = visibility.ordinal();
+        slots[slot + VISIBILITY_TIME] = getNowMillis();
+    }
+
+    private long getAgeMillis(int index) {
+        return Integer.toUnsignedLong(getNowMillis() - slots[index]);
+    }
+
+    private int getNowMillis() {
+        return (int) (clock.getNanos() / 1_000_000);
+    }
+
+    private static int getSlot(DocumentUrl url) {
+        return (HashCommon.mix(url.text().hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
+    }
+}

@@ -1,0 +1,71 @@
+package io.ltq.fetch.credential;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.ltq.api.LtqException;
+import io.ltq.api.PodCredential;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.http.IssuerHttpClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Prepares credentials, and keeps keys, nonces and issued tokens in memory between a user's queries. Thread-safe. */
+public final class CredentialRegistry {
+    private static final int MAX_CREDENTIAL_COUNT = 20_000;
+    private static final Duration RETENTION = Duration.ofMinutes(5);
+
+    private final IssuerHttpClient issuerClient;
+    private final TimeSource timeSource;
+    private final Cache<CredentialScope, TokenSource> tokenSources;
+
+    public CredentialRegistry(IssuerHttpClient issuerClient, TimeSource timeSource) {
+        this.issuerClient = issuerClient;
+        this.timeSource = timeSource;
+        tokenSources = Caffeine.newBuilder()
+                .maximumSize(MAX_CREDENTIAL_COUNT)
+                .expireAfterAccess(RETENTION)
+                .ticker(timeSource::getNanos)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /**
+     * Checks what can be checked without a request, so that a query can be refused before it is accepted.
+     *
+     * @throws LtqException {@code invalid_request}, naming the field
+     */
+    public static void validateCredential(PodCredential credential) {
+        if (credential instanceof PodCredential.Dpop dpop) {
+            ProofSigner.parseKey(dpop.privateJwk());
+        } else if (credential instanceof PodCredential.ClientCredentials client) {
+            TokenEndpointClient.getDiscoveryUrl(client);
+        }
+    }
+
+    /** An invalid {@code credential} yields no token, so its requests fail as {@code credential_rejected}. */
+    public Credential prepareCredential(PodCredential credential) {
+        CredentialScope scope = CredentialScope.of(credential);
+        if (credential instanceof PodCredential.Bearer bearer) {
+            return new Credential(scope, true, createFixedSource(new AccessToken(bearer.token(), null)));
+        }
+        try {
+            return new Credential(scope, false, tokenSources.get(scope, key -> createBoundSource(credential)));
+        } catch (LtqException e) {
+            return new Credential(scope, false, () -> CompletableFuture.failedFuture(e));
+        }
+    }
+
+    private TokenSource createBoundSource(PodCredential credential) {
+        if (credential instanceof PodCredential.Dpop dpop) {
+            return createFixedSource(new AccessToken(dpop.token(), ProofSigner.parseKey(dpop.privateJwk())));
+        }
+        TokenEndpointClient endpoint =
+                new TokenEndpointClient((PodCredential.ClientCredentials) credential, issuerClient);
+        return new RenewingTokenSource(endpoint::requestToken, timeSource);
+    }
+
+    private static TokenSource createFixedSource(AccessToken token) {
+        CompletableFuture<AccessToken> future = CompletableFuture.completedFuture(token);
+        return () -> future;
+    }
+}

@@ -1,0 +1,52 @@
+package io.ltq.fetch.credential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.api.Json;
+import io.ltq.api.PodCredential;
+import io.ltq.fetch.http.Sha256;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose requests a response may serve: those with one exact credential, or anonymous ones. Every cache key and open
+ * request has one. It holds a SHA-256 hash, never the credential.
+ */
+public final class CredentialScope {
+    public static final CredentialScope ANONYMOUS = new CredentialScope(new byte[0]);
+
+    private final byte[] credentialHash;
+    private final int hashCode;
+
+    private CredentialScope(byte[] credentialHash) {
+        this.credentialHash = credentialHash;
+        this.hashCode = Arrays.hashCode(credentialHash);
+    }
+
+    /** The hash covers the type and every secret, so a DPoP token without its private key has another scope. */
+    public static CredentialScope of(PodCredential credential) {
+        String text = credential instanceof PodCredential.Bearer bearer
+                ? "Bearer " + bearer.token()
+                : Json.MAPPER.valueToTree(credential).toString();
+        return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
+    }
+
+    public boolean isAnonymous() {
+        return credentialHash.length == 0;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof CredentialScope scope && Arrays.equals(credentialHash, scope.credentialHash);
+    }
+
+    @Override
+    public int hashCode() {
+        return hashCode;
+    }
+
+    @Override
+    public String toString() {
+        return isAnonymous() ? "anonymous" : "credentialed";
+    }
+}

@@ -1,0 +1,55 @@
+package io.ltq.fetch.http;
+
+import io.ltq.fetch.FetchConfig;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What the HTTP clients of all event loops share: TLS contexts and the process-wide limits. Thread-safe. */
+public final class ClientResources {
+    final TlsContexts tlsContexts;
+    private final FetchConfig config;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final AtomicLong availableBodyBytes;
+
+    public ClientResources(FetchConfig config) {
+        this.config = config;
+        tlsContexts = new TlsContexts(config.extraCaCertificates());
+        availableBodyBytes = new AtomicLong(
+                Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 4));
+    }
+
+    /** Returns the number of connections that are open or being established. */
+    public int getConnectionCount() {
+        return connectionCount.get();
+    }
+
+    int getMaxConnectionCount() {
+        return config.maxConnections();
+    }
+
+    int getSpareConnectionCount() {
+        return config.maxConnections() - connectionCount.get();
+    }
+
+    boolean tryReserveConnection() {
+        int limit = config.maxConnections();
+        return connectionCount.getAndUpdate(count -> Math.min(count + 1, limit)) < limit;
+    }
+
+    void releaseConnection() {
+        connectionCount.decrementAndGet();
+    }
+
+    int getMaxDocumentBytes() {
+        return config.maxDocumentBytes();
+    }
+
+    /** Reserves heap for a body in transfer, so that many large bodies together cannot exhaust it. */
+    boolean tryReserveBodyBytes(int byteCount) {
+        return availableBodyBytes.getAndUpdate(bytes -> bytes < byteCount ? bytes : bytes - byteCount) >= byteCount;
+    }
+
+    void releaseBodyBytes(int byteCount) {
+        availableBodyBytes.addAndGet(byteCount);
+    }
+}

@@ -1,0 +1,129 @@
+package io.ltq.fetch.http;
+
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.Transports;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.Errors;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to a pod server. Subclasses speak the protocol; this class keeps a request from reaching the pod long
+ * after its authority was checked, from the kernel's buffers or from Netty's. Confined to its event loop.
+ */
+abstract class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /**
+     * TCP_USER_TIMEOUT. Linux counts it from the first retransmission, at least 200 ms after the write, and then drops
+     * the connection even while this process is paused. The sum is {@link SendAuthority#ARRIVAL_BOUND_NANOS}.
+     */
+    private static final int RETRANSMISSION_TIMEOUT_MS = 300;
+
+    private static final int ETIMEDOUT = 110;
+
+    final PodHttpClient client;
+    final OriginPool pool;
+    final Channel channel;
+    /** Completes when the connection can take requests. */
+    final CompletableFuture<Connection> readiness = new CompletableFuture<>();
+
+    /** When the connection last became idle. */
+    long idleSinceNanos;
+
+    private boolean writeBlocked;
+    private boolean closed;
+
+    Connection(OriginPool pool, Channel channel) {
+        this.client = pool.client;
+        this.pool = pool;
+        this.channel = channel;
+        if (Transports.isEpoll()) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, RETRANSMISSION_TIMEOUT_MS);
+        }
+    }
+
+    /** Writes as many requests from the head of {@code queue} as the connection and their pods permit now. */
+    abstract void sendRequests(ArrayDeque<Exchange> queue);
+
+    /** Stops receiving the response of {@code transfer}, without calling it. */
+    abstract void cancelTransfer(Transfer transfer);
+
+    /** Returns whether a request that is not known to have arrived has lost its authority. */
+    abstract boolean hasUnauthorizedRequest();
+
+    /** Fails the open transfers of this closed connection; {@code failure} is null if the peer closed it. */
+    abstract void failTransfers(@Nullable Failure failure);
+
+    final boolean isClosed() {
+        return closed;
+    }
+
+    /** Returns whether the socket has not accepted all bytes of the last write. */
+    final boolean isWriteBlocked() {
+        return writeBlocked;
+    }
+
+    /** Writes the encoded requests of {@code exchanges}, a list that is not modified until the write has ended. */
+    final void writeRequests(ByteBuf requests, List<Exchange> exchanges) {
+        client.counters.addCount(FetchCounter.REQUEST_BYTES, requests.readableBytes());
+        ChannelFuture write = channel.writeAndFlush(requests);
+        if (write.isDone()) {
+            endWrite(write, exchanges);
+            return;
+        }
+        writeBlocked = true;
+        client.setWriteBlocked(this, true);
+        write.addListener(done -> {
+            writeBlocked = false;
+            client.setWriteBlocked(this, false);
+            endWrite(write, exchanges);
+            pool.requestDispatch();
+        });
+    }
+
+    /** Resets the connection, discarding all unsent bytes. */
+    final void closeConnection(@Nullable Failure failure) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        // Closing from the first context bypasses the TLS handler, which would flush first.
+        ChannelHandlerContext firstContext = channel.pipeline().firstContext();
+        if (firstContext != null) {
+            firstContext.close();
+        }
+        readiness.completeExceptionally(new ClosedChannelException());
+        if (!readiness.isCompletedExceptionally()) {
+            pool.removeConnection(this);
+        }
+        failTransfers(failure);
+    }
+
+    final void handleError(Throwable cause) {
+        LOG.debug(
+                "Connection to {} failed: {}",
+                pool.rules.origin(),
+                cause.getClass().getName());
+        boolean unacknowledged = cause instanceof Errors.NativeIoException error && error.expectedErr() == -ETIMEDOUT;
+        closeConnection(unacknowledged ? Failure.INTERRUPTED : null);
+    }
+
+    private void endWrite(ChannelFuture write, List<Exchange> exchanges) {
+        for (int index = 0; index < exchanges.size(); index++) {
+            exchanges.get(index).endWrite();
+        }
+        if (!write.isSuccess()) {
+            handleError(write.cause());
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.ltq.fetch.http;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Removes a body's content coding within a size limit. */
+final class ContentDecoder {
+    /** Exactly one component is present. */
+    record Result(@Nullable Body body, @Nullable Failure failure) {}
+
+    private ContentDecoder() {}
+
+    static Result decodeContent(byte[] bytes, @Nullable String encoding, int maxBytes) {
+        byte[] decoded = bytes;
+        if (encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity")) {
+            // Requests accept gzip only, and any other coding fails the check of its magic number.
+            try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+                decoded = input.readNBytes(maxBytes + 1);
+            } catch (IOException e) {
+                return new Result(null, Failure.MALFORMED_RESPONSE);
+            }
+        }
+        return decoded.length > maxBytes ? new Result(null, Failure.TOO_LARGE) : new Result(Body.of(decoded), null);
+    }
+}

@@ -1,0 +1,57 @@
+package io.ltq.fetch.http;
+
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One GET and the receiver of its response. All calls come from the client's event loop. An exchange ends with one
+ * of {@link WriteDecision#WITHDRAW}, {@link #onComplete}, {@link #onFailure} and {@link Handle#cancelExchange}.
+ */
+public interface Exchange {
+    enum WriteDecision {
+        WRITE,
+        /** Another request of the same pod is being written; ask again after that write. */
+        DEFER,
+        WITHDRAW
+    }
+
+    /** Controls an exchange whose request was written. */
+    interface Handle {
+        /** Returns whether the pod has sent the whole response, which may still be in decoding. */
+        boolean isReceived();
+
+        void cancelExchange();
+    }
+
+    DocumentUrl getUrl();
+
+    OriginRules getRules();
+
+    /** Returns the fields to send besides those that every request has. */
+    List<HeaderField> getHeaderFields();
+
+    /** Returns whether this is the retry of a request that failed with {@link Failure#STALE_CONNECTION}. */
+    boolean requiresNewConnection();
+
+    /** Decides, immediately before the socket write, whether the request may be sent. */
+    WriteDecision beginWrite(Handle handle);
+
+    /** Reports that no byte of the request remains in this process. It may follow the end of the exchange. */
+    void endWrite();
+
+    /** Returns whether this process may still deliver requests to the pod. */
+    boolean isAuthorized();
+
+    /** Reports, once per written request, that it arrives within {@code delayNanos} from now or never. */
+    void onArrivalBounded(long delayNanos);
+
+    /** Receives the final response head and returns whether the body is needed. */
+    boolean onHead(ResponseHead head);
+
+    /** Receives the whole body, or null if it was not needed. */
+    void onComplete(@Nullable Body body);
+
+    void onFailure(Failure failure);
+}

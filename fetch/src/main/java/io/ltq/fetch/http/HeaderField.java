@@ -1,0 +1,54 @@
+package io.ltq.fetch.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.ltq.engine.rdf.RdfSyntax;
+import java.util.List;
+
+/**
+ * A request header field. Instances are compared by identity: the HPACK encoder refers to an earlier field only if it
+ * is the same object, so the size of one user's request reveals nothing about another's token. Immutable.
+ */
+public final class HeaderField {
+    /** The names that the client sends, with their indexes in the static table of RFC 7541; 0 if absent from it. */
+    public enum Name {
+        AUTHORITY("host", 1),
+        ACCEPT("accept", 19),
+        ACCEPT_ENCODING("accept-encoding", 16),
+        AUTHORIZATION("authorization", 23),
+        DPOP("dpop", 0),
+        IF_NONE_MATCH("if-none-match", 41),
+        USER_AGENT("user-agent", 58);
+
+        final String text;
+        final int staticIndex;
+
+        Name(String text, int staticIndex) {
+            this.text = text;
+            this.staticIndex = staticIndex;
+        }
+    }
+
+    static final HeaderField USER_AGENT = new HeaderField(Name.USER_AGENT, "ltq");
+    static final List<HeaderField> COMMON_FIELDS = List.of(
+            new HeaderField(Name.ACCEPT, RdfSyntax.ACCEPT_HEADER),
+            new HeaderField(Name.ACCEPT_ENCODING, "gzip"),
+            USER_AGENT);
+
+    final Name name;
+    final byte[] value;
+
+    /** {@code value} must not contain control characters. */
+    public HeaderField(Name name, String value) {
+        this.name = name;
+        this.value = value.getBytes(ISO_8859_1);
+    }
+
+    public Name getName() {
+        return name;
+    }
+
+    public String getValue() {
+        return new String(value, ISO_8859_1);
+    }
+}

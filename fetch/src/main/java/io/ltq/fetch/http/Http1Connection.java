@@ -1,0 +1,161 @@
+package io.ltq.fetch.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
+
+import io.ltq.fetch.FetchCounter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/1.1 with keep-alive and without pipelining, under which a stalled pod would delay the others. */
+final class Http1Connection extends Connection {
+    private static final int REQUEST_TIMEOUT_STATUS = 408;
+    private static final int CRLF = ('\r' << 8) | '\n';
+    private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
+
+    private final byte[] commonHead;
+    private @Nullable Transfer transfer;
+    private boolean reused;
+    private boolean keepAlive;
+
+    Http1Connection(OriginPool pool, Channel channel) {
+        super(pool, channel);
+        commonHead = pool.http1CommonHead;
+        channel.pipeline()
+                .addLast(
+                        new HttpResponseDecoder(new HttpDecoderConfig()
+                                .setMaxHeaderSize(PodHttpClient.MAX_HEAD_BYTES)
+                                .setMaxChunkSize(Integer.MAX_VALUE)),
+                        new Reader());
+        readiness.complete(this);
+    }
+
+    /** Encodes what follows the request target in every request to the origin that {@code authority} names. */
+    static byte[] encodeCommonHead(HeaderField authority) {
+        ByteBuf head = Unpooled.buffer();
+        head.writeCharSequence(" HTTP/1.1\r\n", US_ASCII);
+        writeField(authority, head);
+        HeaderField.COMMON_FIELDS.forEach(field -> writeField(field, head));
+        return ByteBufUtil.getBytes(head);
+    }
+
+    @Override
+    void sendRequests(ArrayDeque<Exchange> queue) {
+        for (int remaining = queue.size(); remaining > 0; remaining--) {
+            Exchange exchange = queue.remove();
+            Transfer candidate = new Transfer(exchange, this, 0);
+            Exchange.WriteDecision decision = exchange.beginWrite(candidate);
+            if (decision == Exchange.WriteDecision.WRITE) {
+                transfer = candidate;
+                pool.updateConnection(this, false, false);
+                writeRequests(encodeRequest(exchange), List.of(exchange));
+                client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
+                return;
+            }
+            if (decision == Exchange.WriteDecision.DEFER) {
+                queue.add(exchange);
+            }
+        }
+    }
+
+    @Override
+    void cancelTransfer(Transfer cancelled) {
+        transfer = null;
+        closeConnection(null);
+    }
+
+    @Override
+    boolean hasUnauthorizedRequest() {
+        return transfer != null && !transfer.hasHead() && !transfer.exchange.isAuthorized();
+    }
+
+    @Override
+    void failTransfers(@Nullable Failure failure) {
+        Transfer failed = transfer;
+        transfer = null;
+        if (failed != null) {
+            failed.failTransfer(requireNonNullElse(
+                    failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
+        }
+    }
+
+    private ByteBuf encodeRequest(Exchange exchange) {
+        ByteBuf request = channel.alloc().ioBuffer(2048);
+        request.writeBytes(METHOD);
+        PodHttpClient.writeTarget(exchange.getUrl(), request);
+        request.writeBytes(commonHead);
+        for (HeaderField field : exchange.getHeaderFields()) {
+            writeField(field, request);
+        }
+        return request.writeShort(CRLF);
+    }
+
+    private static void writeField(HeaderField field, ByteBuf output) {
+        output.writeCharSequence(field.name.text, US_ASCII);
+        output.writeByte(':').writeByte(' ').writeBytes(field.value).writeShort(CRLF);
+    }
+
+    private final class Reader extends SimpleChannelInboundHandler<HttpObject> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+            Transfer current = transfer;
+            if (current == null || message.decoderResult().isFailure()) {
+                closeConnection(
+                        message.decoderResult().cause() instanceof PrematureChannelClosureException
+                                ? Failure.UNREACHABLE
+                                : Failure.MALFORMED_RESPONSE);
+                return;
+            }
+            if (message instanceof HttpResponse response && response.status().code() >= 200) {
+                if (reused && response.status().code() == REQUEST_TIMEOUT_STATUS) {
+                    closeConnection(Failure.STALE_CONNECTION);
+                    return;
+                }
+                keepAlive = HttpUtil.isKeepAlive(response);
+                ResponseHead head = new ResponseHead(response.status().code());
+                response.headers()
+                        .iteratorCharSequence()
+                        .forEachRemaining(field -> head.addField(field.getKey(), field.getValue()));
+                current.receiveHead(head);
+            }
+            if (message instanceof HttpContent content && current.hasHead()) {
+                current.receiveContent(content.content(), content.content().readableBytes());
+                if (message instanceof LastHttpContent && !isClosed()) {
+                    transfer = null;
+                    reused = true;
+                    if (keepAlive && channel.isActive() && !isWriteBlocked()) {
+                        pool.updateConnection(Http1Connection.this, true, true);
+                    } else {
+                        closeConnection(null);
+                    }
+                    current.receiveEnd();
+                }
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            closeConnection(null);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            handleError(cause);
+        }
+    }
+}

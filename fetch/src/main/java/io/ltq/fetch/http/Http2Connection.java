@@ -1,0 +1,225 @@
+package io.ltq.fetch.http;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.Transports;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Settings;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of an HTTP/2 connection. A GET has no body, so a stream needs no state besides its {@link Transfer}:
+ * no outbound flow control, priority tree or promise. See journal/http-client.md.
+ */
+final class Http2Connection extends Connection {
+    private static final int MAX_WRITE_BYTES = 48 * 1024;
+    /** A peer that provokes this many bytes of acknowledgements without reading them is disconnected. */
+    private static final int MAX_UNSENT_BYTES = 1024 * 1024;
+
+    private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
+
+    private final Int2ObjectOpenHashMap<Transfer> streams = new Int2ObjectOpenHashMap<>();
+    private final HpackEncoder encoder;
+    private final List<Exchange> written = new ArrayList<>();
+    private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
+    private long maxStreamCount = Integer.MAX_VALUE;
+    private int nextStreamId = 1;
+    /** TCP delivers in order, so all requests up to this one have arrived. */
+    private int lastAnsweredStreamId;
+    /** The streams from this one on were opened after the last response head was received. */
+    private int firstSilentStreamId;
+
+    private boolean draining;
+    private boolean reportedAvailable = true;
+    private boolean reportedIdle = true;
+
+    Http2Connection(OriginPool pool, Channel channel) {
+        super(pool, channel);
+        encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
+        channel.pipeline().addLast(new Http2Reader(this));
+        channel.writeAndFlush(Http2Frames.writePreface(channel.alloc().ioBuffer()));
+    }
+
+    /**
+     * One write holds at most one request per pod, so several requests to a pod take several writes. TCP_CORK lets
+     * those writes share packets.
+     */
+    @Override
+    void sendRequests(ArrayDeque<Exchange> queue) {
+        boolean corked = false;
+        while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked()) {
+            ByteBuf requests = encodeRequests(queue);
+            if (written.isEmpty()) {
+                requests.release();
+                break;
+            }
+            if (!corked) {
+                client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
+                corked = !queue.isEmpty() && setCorked(true);
+            }
+            writeRequests(requests, written);
+        }
+        if (corked) {
+            setCorked(false);
+        }
+        reportState();
+    }
+
+    @Override
+    void cancelTransfer(Transfer transfer) {
+        streams.remove(transfer.streamId);
+        boolean mayArriveLate = transfer.streamId > lastAnsweredStreamId && (isWriteBlocked() || !Transports.isEpoll());
+        if (mayArriveLate) {
+            closeConnection(Failure.INTERRUPTED);
+            return;
+        }
+        // A connection that was silent for a whole timeout may be dead behind a proxy; new requests get another.
+        draining |= transfer.streamId >= firstSilentStreamId;
+        channel.write(Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
+        client.flushLater(channel);
+        reportState();
+    }
+
+    @Override
+    boolean hasUnauthorizedRequest() {
+        return streams.values().stream()
+                .anyMatch(transfer -> transfer.streamId > lastAnsweredStreamId && !transfer.exchange.isAuthorized());
+    }
+
+    @Override
+    void failTransfers(@Nullable Failure failure) {
+        List<Transfer> failed = List.copyOf(streams.values());
+        streams.clear();
+        failed.forEach(transfer -> transfer.failTransfer(requireNonNullElse(failure, Failure.INTERRUPTED)));
+    }
+
+    void receiveHead(int streamId, ResponseHead head, boolean endOfStream) {
+        Transfer transfer = streams.get(streamId);
+        if (transfer == null) {
+            return;
+        }
+        lastAnsweredStreamId = Math.max(lastAnsweredStreamId, streamId);
+        firstSilentStreamId = nextStreamId;
+        if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
+            transfer.receiveHead(head);
+        }
+        if (endOfStream) {
+            endStream(transfer);
+        }
+    }
+
+    void receiveData(int streamId, ByteBuf data, boolean endOfStream) {
+        Transfer transfer = streams.get(streamId);
+        if (transfer == null) {
+            return;
+        }
+        if (!transfer.hasHead()) {
+            transfer.abortTransfer(Failure.MALFORMED_RESPONSE);
+            return;
+        }
+        transfer.receiveContent(data, data.readableBytes());
+        if (endOfStream) {
+            endStream(transfer);
+        }
+    }
+
+    void failStream(int streamId, Failure failure) {
+        Transfer transfer = streams.remove(streamId);
+        if (transfer != null) {
+            transfer.failTransfer(failure);
+            reportState();
+        }
+    }
+
+    void receiveGoAway(int lastStreamId) {
+        draining = true;
+        if (isWriteBlocked()) {
+            closeConnection(Failure.INTERRUPTED);
+        }
+        for (int streamId : streams.keySet().toIntArray()) {
+            if (streamId > lastStreamId) {
+                failStream(streamId, Failure.INTERRUPTED);
+            }
+        }
+        reportState();
+    }
+
+    void applySettings(Http2Settings settings) {
+        maxStreamCount = Math.max(1, requireNonNullElse(settings.maxConcurrentStreams(), maxStreamCount));
+        if (settings.headerTableSize() != null) {
+            encoder.setMaxTableBytes(settings.headerTableSize());
+        }
+        readiness.complete(this);
+        reportState();
+    }
+
+    void sendControlFrame(ByteBuf frame) {
+        channel.writeAndFlush(frame);
+        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            closeConnection(Failure.INTERRUPTED);
+        }
+    }
+
+    /** Encodes the next write's requests and lists them in {@link #written}. Deferred requests keep their order. */
+    private ByteBuf encodeRequests(ArrayDeque<Exchange> queue) {
+        written.clear();
+        ByteBuf output = channel.alloc().ioBuffer(8192);
+        while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < MAX_WRITE_BYTES) {
+            Exchange exchange = queue.remove();
+            Transfer transfer = new Transfer(exchange, this, nextStreamId);
+            switch (exchange.beginWrite(transfer)) {
+                case WRITE -> {
+                    Http2Frames.writeRequest(nextStreamId, exchange, encoder, output);
+                    streams.put(nextStreamId, transfer);
+                    nextStreamId += 2;
+                    written.add(exchange);
+                }
+                case DEFER -> deferred.add(exchange);
+                case WITHDRAW -> {}
+            }
+        }
+        while (!deferred.isEmpty()) {
+            queue.addFirst(deferred.removeLast());
+        }
+        return output;
+    }
+
+    private boolean setCorked(boolean corked) {
+        return Transports.isEpoll()
+                && channel.isActive()
+                && channel.config().setOption(EpollChannelOption.TCP_CORK, corked);
+    }
+
+    private void endStream(Transfer transfer) {
+        streams.remove(transfer.streamId);
+        transfer.receiveEnd();
+        reportState();
+    }
+
+    private boolean isExhausted() {
+        return draining || nextStreamId > MAX_STREAM_ID;
+    }
+
+    private boolean hasCapacity() {
+        return !isClosed() && !isExhausted() && streams.size() < maxStreamCount;
+    }
+
+    private void reportState() {
+        if (isExhausted() && streams.isEmpty()) {
+            closeConnection(null);
+        }
+        if (!isClosed() && (hasCapacity() != reportedAvailable || streams.isEmpty() != reportedIdle)) {
+            reportedAvailable = hasCapacity();
+            reportedIdle = streams.isEmpty();
+            pool.updateConnection(this, reportedAvailable, reportedIdle);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.ltq.fetch.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+
+/** Writes the few frames (RFC 9113, section 6) that a client needs if it sends only GET requests. */
+final class Http2Frames {
+    /** Flow control is not used to slow a server: a body over the size limit is cancelled instead. */
+    static final int WINDOW_BYTES = 1 << 30;
+
+    private static final int MAX_PAYLOAD_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+    private static final int SETTING_BYTES = 6;
+
+    private Http2Frames() {}
+
+    static ByteBuf writePreface(ByteBuf output) {
+        output.writeBytes(Http2CodecUtil.connectionPrefaceBuf());
+        writeFrameHeader(2 * SETTING_BYTES, Http2FrameTypes.SETTINGS, 0, 0, output);
+        output.writeShort(Http2CodecUtil.SETTINGS_ENABLE_PUSH).writeInt(0);
+        output.writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE).writeInt(WINDOW_BYTES);
+        return writeWindowUpdate(WINDOW_BYTES, output);
+    }
+
+    static ByteBuf writeSettingsAck(ByteBuf output) {
+        return writeFrameHeader(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, output);
+    }
+
+    static ByteBuf writePingAck(long data, ByteBuf output) {
+        return writeFrameHeader(Long.BYTES, Http2FrameTypes.PING, Http2Flags.ACK, 0, output)
+                .writeLong(data);
+    }
+
+    static ByteBuf writeWindowUpdate(int increment, ByteBuf output) {
+        return writeFrameHeader(Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, 0, output)
+                .writeInt(increment);
+    }
+
+    static ByteBuf writeCancel(int streamId, ByteBuf output) {
+        return writeFrameHeader(Integer.BYTES, Http2FrameTypes.RST_STREAM, 0, streamId, output)
+                .writeInt((int) Http2Error.CANCEL.code());
+    }
+
+    /** Writes a HEADERS frame that ends its stream, and CONTINUATION frames if the block does not fit in it. */
+    static void writeRequest(int streamId, Exchange exchange, HpackEncoder encoder, ByteBuf output) {
+        int frameStart = output.writerIndex();
+        writeFrameHeader(0, Http2FrameTypes.HEADERS, Http2Flags.END_STREAM | Http2Flags.END_HEADERS, streamId, output);
+        int blockStart = output.writerIndex();
+        encoder.encodeRequest(exchange.getUrl(), exchange.getHeaderFields(), output);
+        int blockLength = output.writerIndex() - blockStart;
+        if (blockLength <= MAX_PAYLOAD_BYTES) {
+            output.setMedium(frameStart, blockLength);
+            return;
+        }
+        byte[] block = ByteBufUtil.getBytes(output, blockStart, blockLength);
+        output.writerIndex(frameStart);
+        for (int offset = 0; offset < blockLength; offset += MAX_PAYLOAD_BYTES) {
+            int length = Math.min(MAX_PAYLOAD_BYTES, blockLength - offset);
+            int flags = (offset == 0 ? Http2Flags.END_STREAM : 0)
+                    | (offset + length == blockLength ? Http2Flags.END_HEADERS : 0);
+            writeFrameHeader(
+                    length,
+                    offset == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION,
+                    flags,
+                    streamId,
+                    output);
+            output.writeBytes(block, offset, length);
+        }
+    }
+
+    private static ByteBuf writeFrameHeader(int length, int type, int flags, int streamId, ByteBuf output) {
+        return output.writeInt((length << 8) | type).writeByte(flags).writeInt(streamId);
+    }
+}

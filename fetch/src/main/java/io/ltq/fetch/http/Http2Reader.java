@@ -1,0 +1,114 @@
+package io.ltq.fetch.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2FrameListener;
+import io.netty.handler.codec.http2.Http2FrameReader;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Decodes a server's frames with Netty's frame reader and HPACK decoder and passes them to the connection. */
+final class Http2Reader extends ByteToMessageDecoder {
+    private final Http2Connection connection;
+    private final Http2FrameReader frameReader =
+            new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(false, PodHttpClient.MAX_HEAD_BYTES));
+    private final Http2FrameListener listener = new Listener();
+    private int consumedWindowBytes;
+
+    Http2Reader(Http2Connection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        try {
+            frameReader.readFrame(context, input, listener);
+        } catch (Http2Exception e) {
+            connection.closeConnection(Failure.INTERRUPTED);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        frameReader.close();
+        connection.closeConnection(null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        connection.handleError(cause);
+    }
+
+    private final class Listener extends Http2FrameAdapter {
+        @Override
+        public int onDataRead(
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+            consumedWindowBytes += data.readableBytes() + padding;
+            if (consumedWindowBytes > Http2Frames.WINDOW_BYTES / 2) {
+                connection.sendControlFrame(Http2Frames.writeWindowUpdate(
+                        consumedWindowBytes, context.alloc().ioBuffer()));
+                consumedWindowBytes = 0;
+            }
+            connection.receiveData(streamId, data, endOfStream);
+            return 0;
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) {
+            ResponseHead head = new ResponseHead(ResponseHead.parseNumber(Objects.toString(headers.status(), null)));
+            for (Map.Entry<CharSequence, CharSequence> field : headers) {
+                head.addField(field.getKey(), field.getValue());
+            }
+            connection.receiveHead(streamId, head, endOfStream);
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context,
+                int streamId,
+                Http2Headers headers,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean endOfStream) {
+            onHeadersRead(context, streamId, headers, padding, endOfStream);
+        }
+
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+            connection.failStream(
+                    streamId,
+                    errorCode == Http2Error.REFUSED_STREAM.code() ? Failure.INTERRUPTED : Failure.UNREACHABLE);
+        }
+
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+            connection.sendControlFrame(
+                    Http2Frames.writeSettingsAck(context.alloc().ioBuffer()));
+            connection.applySettings(settings);
+        }
+
+        @Override
+        public void onPingRead(ChannelHandlerContext context, long data) {
+            connection.sendControlFrame(
+                    Http2Frames.writePingAck(data, context.alloc().ioBuffer()));
+        }
+
+        @Override
+        public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
+            connection.receiveGoAway(lastStreamId);
+        }
+    }
+}

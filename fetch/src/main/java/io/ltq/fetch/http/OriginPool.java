@@ -1,0 +1,201 @@
+package io.ltq.fetch.http;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ltq.fetch.pod.Origin;
+import io.ltq.fetch.pod.OriginRules;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslHandler;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One origin's connections and the exchanges that wait for one. An exchange is not bound to a connection attempt: it
+ * takes whichever connection is available first. The queue is bounded by the pods' permits. Confined to its event loop.
+ */
+final class OriginPool {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginPool.class);
+
+    /** Concurrent attempts grow with the established connections, which keeps a burst within a listen backlog. */
+    private static final int MIN_CONCURRENT_ATTEMPTS = 32;
+
+    private static final int MAX_CONCURRENT_ATTEMPTS = 128;
+    private static final long CONNECT_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+
+    final PodHttpClient client;
+    final OriginRules rules;
+    final Origin origin;
+    final HeaderField authority;
+    final byte[] http1CommonHead;
+
+    private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
+    private final ArrayDeque<Exchange> newConnectionQueue = new ArrayDeque<>(1);
+    /** The last is used first, so that surplus connections stay idle and expire. */
+    private final ObjectLinkedOpenHashSet<Connection> available = new ObjectLinkedOpenHashSet<>();
+
+    private int establishedCount;
+    private int attemptCount;
+    private long nextAttemptNanos;
+    /** Whether the origin speaks HTTP/2, or may do so until ALPN says otherwise. */
+    private boolean multiplexed;
+
+    private boolean dispatchRequested;
+
+    OriginPool(PodHttpClient client, OriginRules rules) {
+        this.client = client;
+        this.rules = rules;
+        origin = Origin.parse(rules.origin());
+        authority = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
+        http1CommonHead = Http1Connection.encodeCommonHead(authority);
+        multiplexed = origin.secure() || rules.http2PriorKnowledge();
+    }
+
+    void addExchange(Exchange exchange) {
+        (exchange.requiresNewConnection() ? newConnectionQueue : queue).add(exchange);
+        requestDispatch();
+    }
+
+    void requestDispatch() {
+        if (!dispatchRequested && hasExchanges()) {
+            dispatchRequested = true;
+            client.scheduleDispatch(this, multiplexed && establishedCount > 0);
+        }
+    }
+
+    /** Sends what the connections can take and opens more. Returns false if a needed one cannot be opened yet. */
+    boolean dispatchExchanges() {
+        dispatchRequested = false;
+        while (!queue.isEmpty() && !available.isEmpty()) {
+            int availableCount = available.size();
+            available.last().sendRequests(queue);
+            if (available.size() == availableCount) {
+                break;
+            }
+        }
+        int shortfall = available.isEmpty() ? queue.size() : 0;
+        int attemptLimit = multiplexed
+                ? 1
+                : Math.min(Math.max(establishedCount, MIN_CONCURRENT_ATTEMPTS), MAX_CONCURRENT_ATTEMPTS);
+        for (int count = Math.min(shortfall + newConnectionQueue.size(), attemptLimit) - attemptCount;
+                count > 0 && hasExchanges();
+                count--) {
+            if (client.clock.getNanos() < nextAttemptNanos
+                    || !client.tryReserveConnection(establishedCount + attemptCount)) {
+                return false;
+            }
+            openConnection();
+        }
+        removeIfUnused();
+        return true;
+    }
+
+    /** Records whether {@code connection} can take another request and whether it has none. */
+    void updateConnection(Connection connection, boolean hasCapacity, boolean idle) {
+        client.setIdle(connection, idle);
+        if (hasCapacity) {
+            available.add(connection);
+        } else {
+            available.remove(connection);
+        }
+        if (hasCapacity || multiplexed) {
+            requestDispatch();
+        }
+    }
+
+    void removeConnection(Connection connection) {
+        available.remove(connection);
+        establishedCount--;
+        client.removeConnection(connection);
+        requestDispatch();
+        removeIfUnused();
+    }
+
+    private void openConnection() {
+        attemptCount++;
+        long stalledNanos = client.clock.getStalledNanos();
+        Connector connector = client.connector;
+        connector
+                .applyTimeout(connector.openChannel(rules, TlsContexts.HTTP_2_OR_1), Connector.CONNECT_TIMEOUT_NANOS)
+                .thenCompose(this::startProtocol)
+                .whenComplete((connection, error) -> {
+                    attemptCount--;
+                    client.clock.updateTime();
+                    if (error == null) {
+                        addConnection(connection);
+                    } else {
+                        handleConnectError(
+                                requireNonNullElse(error.getCause(), error),
+                                client.clock.getStalledNanos() - stalledNanos);
+                    }
+                    requestDispatch();
+                    removeIfUnused();
+                });
+    }
+
+    private CompletableFuture<Connection> startProtocol(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        multiplexed = tls == null
+                ? rules.http2PriorKnowledge()
+                : ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
+        if (!multiplexed) {
+            return new Http1Connection(this, channel).readiness;
+        }
+        Connection connection = new Http2Connection(this, channel);
+        return client.connector
+                .applyTimeout(connection.readiness, Connector.CONNECT_TIMEOUT_NANOS)
+                .whenComplete((ready, error) -> {
+                    if (error != null) {
+                        connection.closeConnection(null);
+                    }
+                });
+    }
+
+    private void addConnection(Connection connection) {
+        establishedCount++;
+        updateConnection(connection, true, true);
+        client.addConnection(connection);
+        if (!connection.isClosed()) {
+            connection.sendRequests(newConnectionQueue);
+        }
+    }
+
+    /** The exchanges fail only if the origin is at fault and has no other connection that may serve them. */
+    private void handleConnectError(Throwable error, long stalledNanos) {
+        client.resources.releaseConnection();
+        LOG.debug("Cannot connect to {}: {}", rules.origin(), error.toString());
+        boolean localFault = error instanceof ChannelException || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4;
+        if (localFault || establishedCount > 0) {
+            nextAttemptNanos = client.clock.getNanos() + CONNECT_BACKOFF_NANOS;
+            queue.addAll(newConnectionQueue);
+            newConnectionQueue.clear();
+            return;
+        }
+        Failure failure = error instanceof Connector.BlockedAddressException
+                ? Failure.BLOCKED_ADDRESS
+                : error instanceof TimeoutException ? Failure.CONNECT_TIMEOUT : Failure.UNREACHABLE;
+        List<Exchange> failed =
+                Stream.concat(queue.stream(), newConnectionQueue.stream()).toList();
+        queue.clear();
+        newConnectionQueue.clear();
+        failed.forEach(exchange -> exchange.onFailure(failure));
+    }
+
+    private boolean hasExchanges() {
+        return !queue.isEmpty() || !newConnectionQueue.isEmpty();
+    }
+
+    private void removeIfUnused() {
+        if (establishedCount == 0 && attemptCount == 0 && !hasExchanges()) {
+            client.removePool(this);
+        }
+    }
+}

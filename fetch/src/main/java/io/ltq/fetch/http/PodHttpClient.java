@@ -1,0 +1,193 @@
+package io.ltq.fetch.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.Transports;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
+import io.ltq.fetch.schedule.RunningClock;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
+ * the loop's owner decides when to write by calling {@link #sendRequests}.
+ */
+public final class PodHttpClient implements AutoCloseable {
+    static final int MAX_HEAD_BYTES = 64 * 1024;
+
+    private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    /** At the connection limit, a connection that was idle for less than this is likely to be needed again at once. */
+    private static final long MIN_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
+    /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */
+    private static final int ORIGIN_SHARE_FACTOR = 8;
+    /** Idle connections are closed to keep this fraction of the limit spare for the other event loops. */
+    private static final int SPARE_FRACTION_DIVISOR = 64;
+
+    final EventLoop eventLoop;
+    final Connector connector;
+    final ClientResources resources;
+    final RunningClock clock;
+    final FetchCounters counters;
+    private final Runnable workListener;
+
+    private final Map<OriginRules, OriginPool> pools = new HashMap<>();
+    private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
+    private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
+    /** Pools that need a connection and may not open it yet. */
+    private final ObjectLinkedOpenHashSet<OriginPool> waitingPools = new ObjectLinkedOpenHashSet<>();
+
+    private final Set<Connection> connections = new HashSet<>();
+    private final Set<Connection> blockedConnections = new HashSet<>();
+    private final ObjectLinkedOpenHashSet<Connection> idleConnections = new ObjectLinkedOpenHashSet<>();
+    private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
+    private boolean closed;
+
+    /** {@code workListener} runs whenever there is something new to send. */
+    public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
+        this.eventLoop = connector.eventLoop;
+        this.connector = connector;
+        this.resources = connector.resources;
+        this.clock = clock;
+        this.counters = counters;
+        this.workListener = workListener;
+    }
+
+    public void submitExchange(Exchange exchange) {
+        OriginPool pool = pools.get(exchange.getRules());
+        if (pool == null) {
+            pool = new OriginPool(this, exchange.getRules());
+            pools.put(pool.rules, pool);
+        }
+        pool.addExchange(exchange);
+    }
+
+    /** Sends requests and opens connections. Without {@code flushBatches}, HTTP/2 connections go on collecting. */
+    public void sendRequests(boolean flushBatches) {
+        while (!unbatchedPools.isEmpty() || (flushBatches && !batchingPools.isEmpty())) {
+            dispatchPool(unbatchedPools.isEmpty() ? batchingPools.remove() : unbatchedPools.remove());
+        }
+        while (flushBatches && !unflushedChannels.isEmpty()) {
+            unflushedChannels.remove().flush();
+        }
+    }
+
+    /** Closes idle connections that have expired or are needed elsewhere, and lets waiting pools open new ones. */
+    public void maintainConnections() {
+        resetUnauthorizedConnections();
+        int spareTarget = resources.getMaxConnectionCount() / SPARE_FRACTION_DIVISOR;
+        boolean closedOne = true;
+        while (closedOne) {
+            closedOne = closeIdleConnection(
+                    resources.getSpareConnectionCount() > spareTarget ? IDLE_TIMEOUT_NANOS : MIN_EVICTION_IDLE_NANOS);
+        }
+        for (int count = waitingPools.size(); count > 0 && !waitingPools.isEmpty() && getUnusedCount() > 0; count--) {
+            dispatchPool(waitingPools.removeFirst());
+        }
+    }
+
+    /** Resets each connection that may still hold a request whose authority is lost, unless the kernel bounds that. */
+    public void resetUnauthorizedConnections() {
+        for (Connection connection : List.copyOf(Transports.isEpoll() ? blockedConnections : connections)) {
+            if (connection.hasUnauthorizedRequest()) {
+                connection.closeConnection(Failure.AUTHORITY_LOST);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        List.copyOf(connections).forEach(connection -> connection.closeConnection(Failure.AUTHORITY_LOST));
+        connector.close();
+    }
+
+    /** Writes the path and query of {@code url}. */
+    static void writeTarget(DocumentUrl url, ByteBuf output) {
+        byte[] text = url.text().getBytes(ISO_8859_1);
+        output.writeBytes(text, url.pathStart(), text.length - url.pathStart());
+    }
+
+    void scheduleDispatch(OriginPool pool, boolean batching) {
+        (batching ? batchingPools : unbatchedPools).add(pool);
+        workListener.run();
+    }
+
+    void flushLater(Channel channel) {
+        unflushedChannels.add(channel);
+    }
+
+    /** Reserves a file descriptor for an origin that already holds {@code heldCount}. */
+    boolean tryReserveConnection(int heldCount) {
+        if (heldCount > ORIGIN_SHARE_FACTOR * (getUnusedCount() - 1L)) {
+            return false;
+        }
+        return resources.tryReserveConnection()
+                || (closeIdleConnection(MIN_EVICTION_IDLE_NANOS) && resources.tryReserveConnection());
+    }
+
+    void addConnection(Connection connection) {
+        connections.add(connection);
+        counters.addCount(FetchCounter.CONNECTIONS_OPENED, 1);
+        if (closed) {
+            connection.closeConnection(null);
+        }
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+        idleConnections.remove(connection);
+        resources.releaseConnection();
+    }
+
+    void removePool(OriginPool pool) {
+        pools.remove(pool.rules, pool);
+        waitingPools.remove(pool);
+    }
+
+    void setIdle(Connection connection, boolean idle) {
+        if (!idle) {
+            idleConnections.remove(connection);
+        } else if (idleConnections.add(connection)) {
+            connection.idleSinceNanos = clock.getNanos();
+        }
+    }
+
+    void setWriteBlocked(Connection connection, boolean blocked) {
+        if (blocked) {
+            blockedConnections.add(connection);
+        } else {
+            blockedConnections.remove(connection);
+        }
+    }
+
+    private int getUnusedCount() {
+        return resources.getSpareConnectionCount() + idleConnections.size();
+    }
+
+    private void dispatchPool(OriginPool pool) {
+        if (!pool.dispatchExchanges()) {
+            waitingPools.add(pool);
+        }
+    }
+
+    private boolean closeIdleConnection(long minIdleNanos) {
+        if (idleConnections.isEmpty() || clock.getNanos() - idleConnections.first().idleSinceNanos < minIdleNanos) {
+            return false;
+        }
+        idleConnections.first().closeConnection(null);
+        return true;
+    }
+}

@@ -1,0 +1,95 @@
+package io.ltq.fetch.http;
+
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The status and those header fields of a response that the fetcher reads. Not modified once it is reported. */
+public final class ResponseHead {
+    public enum Field {
+        AGE,
+        CACHE_CONTROL,
+        CONTENT_ENCODING,
+        CONTENT_LENGTH,
+        CONTENT_TYPE,
+        DPOP_NONCE,
+        ETAG,
+        LINK,
+        LOCATION,
+        RETRY_AFTER,
+        VARY,
+        WAC_ALLOW,
+        WWW_AUTHENTICATE
+    }
+
+    private static final Field[] FIELDS = Field.values();
+    private static final AsciiString[] NAMES = Arrays.stream(FIELDS)
+            .map(field -> AsciiString.of(field.name().replace('_', '-')).toLowerCase())
+            .toArray(AsciiString[]::new);
+
+    private final @Nullable String[] values = new String[FIELDS.length];
+    private final int status;
+
+    public ResponseHead(int status) {
+        this.status = status;
+    }
+
+    /** Stores a field if it is one that the fetcher reads. Repeated fields are joined with commas. */
+    public void addField(CharSequence name, CharSequence value) {
+        int length = name.length();
+        for (int index = 0; index < NAMES.length; index++) {
+            if (NAMES[index].length() == length && NAMES[index].contentEqualsIgnoreCase(name)) {
+                values[index] = values[index] == null ? value.toString() : values[index] + "," + value;
+                return;
+            }
+        }
+    }
+
+    public int getStatus() {
+        return status;
+    }
+
+    public @Nullable String getField(Field field) {
+        return values[field.ordinal()];
+    }
+
+    /** Returns a field's value as a non-negative integer, at most {@link Integer#MAX_VALUE}; -1 if it is not one. */
+    public int getNumber(Field field) {
+        return parseNumber(getField(field));
+    }
+
+    /** Parses as {@link #getNumber} does. */
+    public static int parseNumber(@Nullable String text) {
+        if (text == null || text.isEmpty()) {
+            return -1;
+        }
+        long number = 0;
+        for (int index = 0; index < text.length(); index++) {
+            int digit = text.charAt(index) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            number = Math.min(number * 10 + digit, Integer.MAX_VALUE);
+        }
+        return (int) number;
+    }
+
+    /** Returns the total length of the stored values. */
+    public int getValueBytes() {
+        int byteCount = 0;
+        for (String value : values) {
+            byteCount += value == null ? 0 : value.length();
+        }
+        return byteCount;
+    }
+
+    /** Returns this stored head as updated by a 304 response (RFC 9111, section 3.2). */
+    public ResponseHead mergeWith(ResponseHead notModified) {
+        ResponseHead merged = new ResponseHead(status);
+        for (Field field : FIELDS) {
+            String update = notModified.getField(field);
+            merged.values[field.ordinal()] = update != null || field == Field.AGE ? update : getField(field);
+        }
+        return merged;
+    }
+}

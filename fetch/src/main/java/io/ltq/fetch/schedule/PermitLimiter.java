@@ -1,0 +1,84 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * The permits of one pod. A permit is reserved while its request waits for a socket, in use from the write, and free
+ * again one second after the request is known to have arrived.
+ *
+ * <p>Invariant: two requests that use the same permit arrive more than a second apart, whatever the network delays.
+ * So no second holds more arrivals than there are permits. The caller passes the current permit count, which may
+ * change between calls. Confined to the pod's event loop.
+ */
+final class PermitLimiter {
+    /** One second, plus a margin for a pod whose clock is slightly slow or counts whole milliseconds. */
+    static final long RELEASE_DELAY_NANOS = MILLISECONDS.toNanos(1005);
+
+    /** When the permits of arrived requests become free, in no order. */
+    private final LongArrayList releaseTimes = new LongArrayList(4);
+
+    private int reservedCount;
+    private int inTransitCount;
+
+    /** Returns how many more permits can be reserved. */
+    int getFreeCount(int permitCount, long nowNanos) {
+        return permitCount - reservedCount - getUsedCount(nowNanos);
+    }
+
+    /** Reserves a permit that {@link #getFreeCount} reported. */
+    void reservePermit() {
+        reservedCount++;
+    }
+
+    void cancelReservation() {
+        reservedCount--;
+    }
+
+    /** Uses a reserved permit, unless {@code permitCount} has fallen so far that the request must not be sent. */
+    boolean tryUseReservation(int permitCount, long nowNanos) {
+        if (getUsedCount(nowNanos) >= permitCount) {
+            return false;
+        }
+        reservedCount--;
+        inTransitCount++;
+        return true;
+    }
+
+    /** Counts a request that was sent before it was known to belong to this pod. */
+    void adoptRequest() {
+        inTransitCount++;
+    }
+
+    /** Records that one request in transit arrives by {@code latestArrivalNanos} or never. */
+    void recordArrival(long latestArrivalNanos) {
+        inTransitCount--;
+        releaseTimes.add(latestArrivalNanos + RELEASE_DELAY_NANOS);
+    }
+
+    /** Returns the earliest time at which another permit can become free. */
+    long getNextReleaseNanos(long nowNanos) {
+        long earliestNanos = nowNanos + RELEASE_DELAY_NANOS;
+        for (int index = 0; index < releaseTimes.size(); index++) {
+            if (releaseTimes.getLong(index) > nowNanos) {
+                earliestNanos = Math.min(earliestNanos, releaseTimes.getLong(index));
+            }
+        }
+        return earliestNanos;
+    }
+
+    /** Returns whether all permits are free, so that a new limiter could replace this one. */
+    boolean isUnused(long nowNanos) {
+        return reservedCount == 0 && getUsedCount(nowNanos) == 0;
+    }
+
+    private int getUsedCount(long nowNanos) {
+        for (int index = releaseTimes.size() - 1; index >= 0; index--) {
+            if (releaseTimes.getLong(index) <= nowNanos) {
+                releaseTimes.removeLong(index);
+            }
+        }
+        return inTransitCount + releaseTimes.size();
+    }
+}

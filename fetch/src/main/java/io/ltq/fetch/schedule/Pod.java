@@ -1,0 +1,88 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one pod, which exists from its first request until its permits are free again. Times are on the
+ * {@link RunningClock}. Confined to the pod's event loop.
+ */
+final class Pod {
+    final String key;
+    final PermitLimiter limiter = new PermitLimiter();
+    /** The exchanges that were sent and have not ended. */
+    final List<PodExchange> openExchanges = new ArrayList<>(4);
+
+    int shard;
+    /** Present only while requests wait for permits. */
+    @Nullable
+    FairQueue queue;
+    /** Present while this stands for an origin's URLs of unknown storage root. */
+    @Nullable
+    UndiscoveredOrigin undiscovered;
+
+    /** The tick of the timing wheel at which the pod is due; a past tick if it is not scheduled. */
+    long dueTick = -1;
+    /** Whether a request is between its authority check and the end of its socket write. */
+    boolean writeInProgress;
+    /** Whether the queue waits for authority rather than for the pod limit. */
+    boolean faultDelayed;
+
+    /** Until when the pod asked for no requests, with the status {@link #pauseStatus}. */
+    long pausedUntilNanos;
+
+    int pauseStatus;
+
+    /** Until when queries are assumed to compete for the pod's public documents. */
+    long contendedUntilNanos;
+
+    long nextPacedNanos;
+    long meanResponseNanos = MILLISECONDS.toNanos(100);
+    long lastResponseNanos;
+
+    /** The number of requests that were sent after the last response and timed out. */
+    int silentTimeoutCount;
+    /** Until when a waiter without a permit is skipped if its fetch timeout is at most {@link #silenceNanos}. */
+    long unavailableUntilNanos;
+
+    long silenceNanos;
+
+    long nextSheddingNanos;
+    /** Grows with each review of the queue that sheds, and shrinks with each that does not. */
+    int overloadLevel;
+
+    long demandWindow;
+    int demandCount;
+
+    Pod(String key) {
+        this.key = key;
+    }
+
+    /** Returns whether dropping this state loses nothing that the limit or a waiter depends on. */
+    boolean isUnused(long nowNanos) {
+        return queue == null
+                && openExchanges.isEmpty()
+                && !writeInProgress
+                && nowNanos >= pausedUntilNanos
+                && limiter.isUnused(nowNanos);
+    }
+
+    boolean hasQueuedRequests() {
+        return queue != null && !queue.isEmpty();
+    }
+
+    /** Returns the mean time between requests when all of {@code permitCount} permits are in constant use. */
+    long getSendIntervalNanos(int permitCount) {
+        return (PermitLimiter.RELEASE_DELAY_NANOS + meanResponseNanos) / permitCount;
+    }
+
+    void recordResponse(long responseTimeNanos, long nowNanos) {
+        meanResponseNanos += (responseTimeNanos - meanResponseNanos) / 8;
+        lastResponseNanos = nowNanos;
+        silentTimeoutCount = 0;
+        unavailableUntilNanos = 0;
+    }
+}

@@ -1,0 +1,56 @@
+package io.ltq.fetch.schedule;
+
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.fetch.credential.Credential;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One fetch session as the schedulers of all event loops see it. Thread-safe. */
+public final class Requester {
+    final FetchContext context;
+    final @Nullable Credential credential;
+    final FetchListener listener;
+    final @Nullable IntConsumer returnListener;
+
+    private volatile boolean closed;
+    private int faultDelayedCount;
+    private long faultStartNanos;
+    private long endedFaultNanos;
+
+    /** {@code returnListener}, if present, takes back the unsent requests of shards that another process owns. */
+    public Requester(
+            FetchContext context,
+            @Nullable Credential credential,
+            FetchListener listener,
+            @Nullable IntConsumer returnListener) {
+        this.context = context;
+        this.credential = credential;
+        this.listener = listener;
+        this.returnListener = returnListener;
+    }
+
+    /** Withdraws all requests. The schedulers drop them when they next look at them. */
+    public void closeSession() {
+        closed = true;
+    }
+
+    /** Returns the length of the union of the intervals in which a request waited for authority. */
+    public synchronized long getFaultDelayNanos(long nowNanos) {
+        return endedFaultNanos + (faultDelayedCount > 0 ? Math.max(0, nowNanos - faultStartNanos) : 0);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Adds {@code difference} to the number of requests that wait for authority. */
+    synchronized void countFaultDelayed(int difference, long nowNanos) {
+        // Event loops read the clock at different moments, so nowNanos may lie before the previous call's.
+        if (faultDelayedCount == 0 || nowNanos - faultStartNanos > 0) {
+            endedFaultNanos = getFaultDelayNanos(nowNanos);
+            faultStartNanos = nowNanos;
+        }
+        faultDelayedCount += difference;
+    }
+}

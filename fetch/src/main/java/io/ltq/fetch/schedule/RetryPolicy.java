@@ -1,0 +1,101 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.http.Failure;
+import io.ltq.fetch.http.ResponseHead;
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
+
+/** Decides which responses and failures lead to another request, and obeys a pod's request to pause. */
+final class RetryPolicy {
+    static final int TOO_MANY_REQUESTS = 429;
+
+    private static final int UNAUTHORIZED = 401;
+    private static final int SERVICE_UNAVAILABLE = 503;
+    private static final long DEFAULT_PAUSE_MS = 1000;
+    private static final long MAX_RATE_LIMIT_PAUSE_MS = 600_000;
+    /** A failing pod may be skipped for 5 s at most. */
+    private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
+
+    private final PodScheduler scheduler;
+
+    RetryPolicy(PodScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** If {@code head} asks for the request to be repeated, ends it, retries its waiters and returns true. */
+    boolean tryRetryResponse(PodRequest request, ResponseHead head) {
+        int status = head.getStatus();
+        boolean nonceRequired = request.token != null && request.token.acceptNonce(request.url, head);
+        if (status == UNAUTHORIZED && (nonceRequired || tryReplaceToken(request))) {
+            retryWaiters(request, Reason.CREDENTIAL_REJECTED, status);
+            return true;
+        }
+        if (status == TOO_MANY_REQUESTS
+                || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null)) {
+            long requestedMs = getRetryAfterMillis(head);
+            long maxMs = status == TOO_MANY_REQUESTS ? MAX_RATE_LIMIT_PAUSE_MS : MAX_UNAVAILABLE_PAUSE_MS;
+            Pod pod = request.pod;
+            pod.pauseStatus = status;
+            pod.pausedUntilNanos = Math.max(
+                    pod.pausedUntilNanos,
+                    scheduler.clock.getNanos() + MILLISECONDS.toNanos(Math.min(requestedMs, maxMs)));
+            scheduler.counters.addCount(FetchCounter.PAUSES, 1);
+            if (requestedMs <= maxMs) {
+                retryWaiters(request, Reason.HTTP_ERROR, status);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void handleFailure(PodRequest request, Failure failure) {
+        switch (failure) {
+            case AUTHORITY_LOST -> scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            case STALE_CONNECTION, INTERRUPTED -> {
+                request.forEachWaiter(waiter -> waiter.requiresNewConnection = failure == Failure.STALE_CONNECTION);
+                retryWaiters(request, Reason.UNREACHABLE, 0);
+            }
+            case BLOCKED_ADDRESS -> failWaiters(request, Reason.BLOCKED_ADDRESS);
+            case CONNECT_TIMEOUT -> failWaiters(request, Reason.TIMEOUT);
+            case UNREACHABLE -> failWaiters(request, Reason.UNREACHABLE);
+            case MALFORMED_RESPONSE -> failWaiters(request, Reason.HTTP_ERROR);
+            case TOO_LARGE -> failWaiters(request, Reason.TOO_LARGE);
+        }
+    }
+
+    private static boolean tryReplaceToken(PodRequest request) {
+        return request.credential != null
+                && request.credential.tokenSource().replaceToken(requireNonNull(request.token));
+    }
+
+    /** Retry-After is a number of seconds or an HTTP date (RFC 9110, section 10.2.3). */
+    private long getRetryAfterMillis(ResponseHead head) {
+        String value = head.getField(ResponseHead.Field.RETRY_AFTER);
+        int seconds = ResponseHead.parseNumber(value);
+        if (seconds >= 0) {
+            return SECONDS.toMillis(seconds);
+        }
+        Date date = value == null ? null : DateFormatter.parseHttpDate(value);
+        return date == null
+                ? DEFAULT_PAUSE_MS
+                : Math.max(0, date.toInstant().toEpochMilli() - scheduler.clock.getEpochMillis());
+    }
+
+    private void retryWaiters(PodRequest request, Reason finalReason, int status) {
+        FetchResult finalResult = new FetchResult.Missed(finalReason, status);
+        scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.retryWaiter(waiter, finalResult));
+    }
+
+    private void failWaiters(PodRequest request, Reason reason) {
+        FetchResult result = new FetchResult.Missed(reason, 0);
+        scheduler.counters.addCount(FetchCounter.FAILURES, 1);
+        scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.completeWaiter(waiter, result));
+    }
+}

@@ -1,0 +1,54 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ltq.engine.spi.TimeSource;
+
+/**
+ * The time for which an event loop has been running. The loop reads it at least every {@link #MAX_TICK_NANOS}, so a
+ * much longer gap is a stall (garbage collection, SIGSTOP) and is left out: a pod is not timed while nobody listens.
+ * It starts at 0 and never runs faster than the monotonic clock, so a second on it is at least a second.
+ */
+public final class RunningClock {
+    public static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final long MAX_GAP_NANOS = 2 * MAX_TICK_NANOS;
+
+    private final TimeSource timeSource;
+    private long monotonicNanos;
+    private long runningNanos;
+    private long stalledNanos;
+
+    public RunningClock(TimeSource timeSource) {
+        this.timeSource = timeSource;
+        monotonicNanos = timeSource.getNanos();
+    }
+
+    /** Reads the time source and returns the running time. */
+    public long updateTime() {
+        long gapNanos = timeSource.getNanos() - monotonicNanos;
+        monotonicNanos += gapNanos;
+        runningNanos += Math.min(gapNanos, MAX_GAP_NANOS);
+        stalledNanos += Math.max(0, gapNanos - MAX_GAP_NANOS);
+        return runningNanos;
+    }
+
+    /** Returns the running time at the last update. */
+    public long getNanos() {
+        return runningNanos;
+    }
+
+    /** Returns the total length of the stalls before the last update. */
+    public long getStalledNanos() {
+        return stalledNanos;
+    }
+
+    /** Returns the process's monotonic time at the last update; leases, deadlines and freshness use that clock. */
+    long getMonotonicNanos() {
+        return monotonicNanos;
+    }
+
+    long getEpochMillis() {
+        return timeSource.getEpochMillis();
+    }
+}

@@ -1,0 +1,185 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.cache.ResponseInterpreter;
+import io.ltq.fetch.http.ResponseHead;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.PodLocation;
+import io.ltq.fetch.pod.PodLocator;
+import io.ltq.fetch.pod.StorageLinks;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the pods of an origin without a pod pattern apart. URLs under no known root share the origin's one limit, which
+ * is safe however they divide into pods. Roots are learned from the responses that queries cause anyway; requests of
+ * its own, which take permits like any other, are made only while that shared limit delays something.
+ */
+final class StorageDiscovery {
+    private static final String WELL_KNOWN_DESCRIPTION = "/.well-known/solid";
+    private static final int MAX_ROOT_DEPTH = 4;
+    private static final int MAX_PROBE_DEPTH = 2;
+    /** An origin that is not a Solid server gets no more probes than this while it is in use. */
+    private static final int MAX_UNSUCCESSFUL_PROBES = 4;
+
+    private static final int MAX_ROOT_COUNT = 50_000;
+    private static final int MAX_ROOT_LENGTH = 512;
+    private static final int PROBE_TIMEOUT_MS = 3000;
+    private static final int PROBE_MAX_AGE_SECONDS = 60;
+
+    private final PodScheduler scheduler;
+    /** Pod keys, least recently used first. */
+    private final ObjectLinkedOpenHashSet<String> roots = new ObjectLinkedOpenHashSet<>();
+
+    StorageDiscovery(PodScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns the pod of a URL that matches no pod pattern. */
+    Pod getOrCreatePod(DocumentUrl url, PodLocation location) {
+        String root = findRoot(url);
+        Pod pod = scheduler.pods.getOrCreatePod(root == null ? location.podKey() : root, location.getShard());
+        if (root == null && pod.undiscovered == null) {
+            pod.undiscovered = new UndiscoveredOrigin();
+        }
+        return pod;
+    }
+
+    /** Returns whether the root of {@code request} was discovered after it had been queued for its origin. */
+    boolean belongsToOtherPod(PodRequest request) {
+        return isUndiscovered(request) && findRoot(request.url) != null;
+    }
+
+    void inspectResponse(PodRequest request, ResponseHead head) {
+        if (!isUndiscovered(request) || findRoot(request.url) != null) {
+            return;
+        }
+        String links = head.getField(ResponseHead.Field.LINK);
+        if (links == null) {
+            probeAncestors(request);
+            return;
+        }
+        String description = StorageLinks.findDescription(links)
+                .map(reference -> ResponseInterpreter.resolveReference(request.url, reference))
+                .orElse(null);
+        if (StorageLinks.declaresStorage(links)) {
+            addRoot(request, request.url.text());
+        } else if (description == null) {
+            probeAncestors(request);
+        } else if (description.endsWith(WELL_KNOWN_DESCRIPTION)) {
+            addRoot(request, description.substring(0, description.length() - WELL_KNOWN_DESCRIPTION.length()));
+        } else {
+            sendProbe(request, description, (requestId, result) -> {
+                if (result instanceof FetchResult.Fetched fetched) {
+                    StorageLinks.listStorages(description, fetched.body()).forEach(root -> addRoot(request, root));
+                }
+            });
+        }
+    }
+
+    private static boolean isUndiscovered(PodRequest request) {
+        return request.pod.undiscovered != null && !request.location.matchedPattern();
+    }
+
+    /** A pod in use counts as a root even if it was evicted from {@link #roots}, so that it never has two limiters. */
+    private @Nullable String findRoot(DocumentUrl url) {
+        for (String prefix : listPrefixKeys(url)) {
+            if (roots.contains(prefix) || scheduler.pods.containsPod(prefix)) {
+                roots.addAndMoveToLast(prefix);
+                return prefix;
+            }
+        }
+        return null;
+    }
+
+    /** Accepts {@code rootIri} only if it is an ancestor of the URL whose response named it, below the origin's root. */
+    private void addRoot(PodRequest request, String rootIri) {
+        DocumentUrl rootUrl = DocumentUrl.parse(rootIri);
+        List<String> rootKeys = rootUrl == null ? List.of() : listPrefixKeys(rootUrl);
+        if (rootKeys.isEmpty()
+                || !listPrefixKeys(request.url).contains(rootKeys.get(0))
+                || findRoot(request.url) != null) {
+            return;
+        }
+        String key = rootKeys.get(0);
+        Pod originPod = getOrCreatePod(request.url, request.location);
+        roots.add(key);
+        if (roots.size() > MAX_ROOT_COUNT) {
+            roots.removeFirst();
+        }
+        Pod pod = scheduler.pods.getOrCreatePod(key, originPod.shard);
+        pod.pausedUntilNanos = originPod.pausedUntilNanos;
+        pod.pauseStatus = originPod.pauseStatus;
+        UndiscoveredOrigin undiscovered = requireNonNull(originPod.undiscovered);
+        undiscovered.probedUrls.clear();
+        undiscovered.chargeRequests(url -> key.equals(findRoot(url)), pod.limiter);
+        if (originPod.queue != null) {
+            for (PodRequest queued : originPod.queue.listRequests()) {
+                // A request whose URL spells the root otherwise moves when its turn comes.
+                if (queued.url.text().regionMatches(true, 0, key, 0, key.length()) && belongsToOtherPod(queued)) {
+                    scheduler.coalescer.endRequest(queued, scheduler.outcomes::resubmitWaiter);
+                }
+            }
+        }
+    }
+
+    /** Requests the topmost ancestor container not yet probed; {@link #inspectResponse} sees whether it is a root. */
+    private void probeAncestors(PodRequest request) {
+        String url = request.url.getTextWithoutQuery();
+        int end = request.url.pathStart();
+        for (int depth = 0; depth < MAX_PROBE_DEPTH; depth++) {
+            end = url.indexOf('/', end + 1);
+            if (end < 0
+                    || end == url.length() - 1
+                    || sendProbe(request, url.substring(0, end + 1), (requestId, result) -> {})) {
+                return;
+            }
+        }
+    }
+
+    /** Probes only URLs that share the origin's limit, so that {@code listener} runs on this event loop. */
+    private boolean sendProbe(PodRequest cause, String iri, FetchListener listener) {
+        Set<String> probedUrls = requireNonNull(cause.pod.undiscovered).probedUrls;
+        DocumentUrl url = DocumentUrl.parse(iri);
+        if (!cause.pod.hasQueuedRequests()
+                || url == null
+                || !cause.locator.locatePod(url).equals(cause.location)
+                || probedUrls.size() >= MAX_UNSUCCESSFUL_PROBES
+                || !probedUrls.add(iri)) {
+            return false;
+        }
+        long nowNanos = scheduler.clock.getMonotonicNanos();
+        FetchContext context = new FetchContext(
+                "storage discovery", null, nowNanos, nowNanos, PROBE_TIMEOUT_MS, PROBE_MAX_AGE_SECONDS);
+        FetchListener unlessRelocated = (requestId, result) -> {
+            if (cause.locator.equals(scheduler.host.getLocator())) {
+                listener.onResult(requestId, result);
+            }
+        };
+        scheduler.counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
+        scheduler.host.resubmitWaiter(
+                new Waiter(new Requester(context, null, unlessRelocated, null), 0, url, cause.locator));
+        return true;
+    }
+
+    /** Returns the pod keys under which {@code url} can lie, longest first. */
+    private static List<String> listPrefixKeys(DocumentUrl url) {
+        String form = PodLocator.toIdentityForm(url).toLowerCase(Locale.ROOT) + "/";
+        List<String> keys = new ArrayList<>();
+        int end = form.indexOf('/', url.pathStart() + 1);
+        while (end >= 0 && end <= MAX_ROOT_LENGTH && form.charAt(end - 1) != '/' && keys.size() < MAX_ROOT_DEPTH) {
+            keys.add(0, form.substring(0, end));
+            end = form.indexOf('/', end + 1);
+        }
+        return keys;
+    }
+}

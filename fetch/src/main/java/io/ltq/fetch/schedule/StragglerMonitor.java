@@ -1,0 +1,91 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.SendAuthority;
+import java.time.Duration;
+
+/** Applies fetch timeouts to sent requests, detects pods that have stopped answering, and hedges slow requests. */
+final class StragglerMonitor {
+    /** A request without waiters stays open this long: cancelling costs an HTTP/1.1 connection, and delays the permit. */
+    private static final long ABANDON_NANOS = SECONDS.toNanos(3);
+    /** One document that hangs says little about the others of its pod. */
+    private static final int UNAVAILABLE_TIMEOUT_COUNT = 3;
+    /** Until the permits of the requests that timed out are free again. */
+    private static final long UNAVAILABLE_NANOS = SendAuthority.ARRIVAL_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
+    /** A hedge leaves this many permits for the documents that the slow one links to. */
+    private static final int HEDGE_RESERVE_PERMITS = 4;
+
+    private static final FetchResult TIMEOUT = new FetchResult.Missed(Reason.TIMEOUT, 0);
+
+    private final PodScheduler scheduler;
+    private final long hedgeDelayNanos;
+
+    StragglerMonitor(PodScheduler scheduler, Duration hedgeDelay) {
+        this.scheduler = scheduler;
+        hedgeDelayNanos = hedgeDelay.toNanos();
+    }
+
+    /** Makes the pod of {@code exchange} due by its next timeout or hedge. */
+    void scheduleCheck(PodExchange exchange) {
+        PodRequest request = exchange.request;
+        long delayNanos = request.hasWaiters() ? request.getMinTimeoutNanos() : ABANDON_NANOS;
+        scheduler.wheel.schedulePod(
+                request.pod,
+                exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos));
+    }
+
+    void checkExchanges(Pod pod, long nowNanos) {
+        // Cancelling one exchange can reset a connection and so end others.
+        for (PodExchange exchange : pod.openExchanges.toArray(new PodExchange[0])) {
+            if (!exchange.isReceived()) {
+                checkExchange(exchange, nowNanos);
+            }
+        }
+    }
+
+    private void checkExchange(PodExchange exchange, long nowNanos) {
+        PodRequest request = exchange.request;
+        long ageNanos = nowNanos - exchange.startNanos;
+        boolean timedOut = request.hasWaiters() && ageNanos >= request.getMinTimeoutNanos();
+        if (timedOut) {
+            recordTimeout(exchange, nowNanos);
+            request.removeWaiters(
+                    waiter -> ageNanos >= MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs()),
+                    waiter -> scheduler.outcomes.completeWaiter(waiter, TIMEOUT));
+        }
+        if (!request.isNeeded() && ageNanos >= ABANDON_NANOS) {
+            exchange.cancelExchange();
+            return;
+        }
+        if (awaitsHedge(exchange) && ageNanos >= hedgeDelayNanos) {
+            exchange.hedged = true;
+            if (scheduler.canSendAtOnce(request.pod, HEDGE_RESERVE_PERMITS)) {
+                scheduler.counters.addCount(FetchCounter.HEDGES, 1);
+                scheduler.sendRequest(request.createHedge());
+            }
+        }
+        if (request.hasWaiters() || ageNanos < ABANDON_NANOS) {
+            scheduleCheck(exchange);
+        }
+    }
+
+    private boolean awaitsHedge(PodExchange exchange) {
+        return hedgeDelayNanos > 0 && !exchange.hedged && !exchange.answered && exchange.request.hasWaiters();
+    }
+
+    private void recordTimeout(PodExchange exchange, long nowNanos) {
+        scheduler.counters.addCount(FetchCounter.TIMEOUTS, 1);
+        Pod pod = exchange.request.pod;
+        if (!exchange.answered
+                && exchange.startNanos >= pod.lastResponseNanos
+                && ++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
+            pod.silenceNanos = nowNanos - exchange.startNanos;
+            pod.unavailableUntilNanos = nowNanos + UNAVAILABLE_NANOS;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.credential.Credential;
+import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.PodLocation;
+import io.ltq.fetch.pod.PodLocator;
+import org.jspecify.annotations.Nullable;
+
+/** One session's demand for one document. It belongs to one event loop at a time. */
+public final class Waiter {
+    /** A deadline is only a hint, and is stale after a fault elsewhere; a waiter is assumed to wait this long. */
+    private static final long MIN_WAIT_NANOS = SECONDS.toNanos(4);
+
+    final Requester requester;
+    final int requestId;
+    final DocumentUrl url;
+    PodLocator locator;
+    PodLocation location;
+
+    /** The next waiter of the same {@link PodRequest}. */
+    @Nullable
+    Waiter next;
+
+    /** When it last joined a request, on the monotonic clock. */
+    long joinedAtNanos;
+
+    int retryCount;
+    boolean faultDelayed;
+    /** Set once an anonymous response could not stand in for the credential. */
+    boolean requiresCredential;
+
+    boolean requiresNewConnection;
+    private boolean counted;
+
+    public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator) {
+        this.requester = requester;
+        this.requestId = requestId;
+        this.url = url;
+        this.locator = locator;
+        this.location = locator.locatePod(url);
+    }
+
+    public PodLocator getLocator() {
+        return locator;
+    }
+
+    public PodLocation getLocation() {
+        return location;
+    }
+
+    /** Returns true on the first call only, so that a waiter that is submitted again is not counted twice. */
+    public boolean markCounted() {
+        boolean first = !counted;
+        counted = true;
+        return first;
+    }
+
+    /** Locates the pod again if the policy has changed, and returns whether it has. */
+    public boolean updateLocation(PodLocator currentLocator) {
+        if (currentLocator.equals(locator)) {
+            return false;
+        }
+        locator = currentLocator;
+        location = currentLocator.locatePod(url);
+        return true;
+    }
+
+    /** Returns the session's credential if it may be sent to this document's origin. */
+    @Nullable
+    Credential findUsableCredential() {
+        Credential credential = requester.credential;
+        return credential != null
+                        && (!credential.replayable() || location.rules().acceptsBearer())
+                ? credential
+                : null;
+    }
+
+    CredentialScope getScope() {
+        Credential credential = findUsableCredential();
+        return credential == null ? CredentialScope.ANONYMOUS : credential.scope();
+    }
+
+    /** Returns for how long after {@link #joinedAtNanos} a response is expected to be of use. */
+    long getMaxWaitNanos(long nowNanos) {
+        return Math.max(
+                MIN_WAIT_NANOS,
+                requester.context.deadlineNanos() - joinedAtNanos + requester.getFaultDelayNanos(nowNanos));
+    }
+
+    void setFaultDelayed(boolean delayed, long nowNanos) {
+        if (delayed != faultDelayed) {
+            faultDelayed = delayed;
+            requester.countFaultDelayed(delayed ? 1 : -1, nowNanos);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The ways in which a waiter leaves its request: with a result, for another attempt, or back to its session. */
+final class WaiterOutcomes {
+    private static final Logger LOG = LoggerFactory.getLogger(WaiterOutcomes.class);
+    private static final int MAX_RETRY_COUNT = 3;
+
+    private final SchedulerHost host;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+
+    WaiterOutcomes(SchedulerHost host, RunningClock clock, FetchCounters counters) {
+        this.host = host;
+        this.clock = clock;
+        this.counters = counters;
+    }
+
+    void completeWaiter(Waiter waiter, FetchResult result) {
+        discardWaiter(waiter);
+        FetchResult reported = result instanceof FetchResult.Denied denied
+                        && waiter.requester.credential != null
+                        && waiter.findUsableCredential() == null
+                ? new FetchResult.Missed(Reason.CREDENTIAL_WITHHELD, denied.httpStatus())
+                : result;
+        try {
+            if (!waiter.requester.isClosed()) {
+                waiter.requester.listener.onResult(waiter.requestId, reported);
+            }
+        } catch (RuntimeException e) {
+            // Other sessions wait for the same response, and the caller is in the middle of updating their pod.
+            LOG.error("A fetch listener failed", e);
+        }
+    }
+
+    /** Ends a waiter without a result. */
+    void discardWaiter(Waiter waiter) {
+        waiter.setFaultDelayed(false, clock.getMonotonicNanos());
+        counters.addCount(FetchCounter.DOCUMENTS_ENDED, 1);
+    }
+
+    /** Hands a waiter back to its session, which sends it to the pod's new owner. */
+    void returnWaiter(Waiter waiter) {
+        discardWaiter(waiter);
+        if (!waiter.requester.isClosed()) {
+            requireNonNull(waiter.requester.returnListener).accept(waiter.requestId);
+        }
+    }
+
+    /** Schedules the waiter again, for a reason that is not the pod's. */
+    void resubmitWaiter(Waiter waiter) {
+        waiter.setFaultDelayed(false, clock.getMonotonicNanos());
+        host.resubmitWaiter(waiter);
+    }
+
+    /** Schedules the waiter again with a new permit, or completes it with {@code finalResult} after too many retries. */
+    void retryWaiter(Waiter waiter, FetchResult finalResult) {
+        if (++waiter.retryCount > MAX_RETRY_COUNT) {
+            completeWaiter(waiter, finalResult);
+        } else {
+            counters.addCount(FetchCounter.RETRIES, 1);
+            resubmitWaiter(waiter);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.PodCredential;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.NetUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+
+/** A fetcher that may contact only the test's own servers. Tests change its fields before the first request. */
+abstract class LoopbackFixture {
+    static final int GENEROUS_TIMEOUT_MS = 30_000;
+
+    private final EventLoopGroup group = Transports.createEventLoopGroup(2, "test-fetch");
+    private final List<TestServer> servers = new ArrayList<>();
+    private PodFetcher fetcher;
+
+    final List<String> resolvedHosts = new CopyOnWriteArrayList<>();
+    FetchConfig config = FetchConfig.DEFAULT;
+    SendAuthority authority = SendAuthority.EXCLUSIVE;
+    int fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
+    volatile FetchPolicy policy = new FetchPolicy(List.of(), List.of(), List.of(), List.of(), true);
+
+    @AfterEach
+    void stopAll() {
+        if (fetcher != null) {
+            fetcher.close();
+        }
+        group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+        servers.forEach(TestServer::close);
+    }
+
+    /** Starts a plain server, whose first path segments are pods, and adds it to all lists of the policy. */
+    TestServer startServer(Protocol protocol, Consumer<Call> handler) {
+        TestServer server = addServer(new TestServer(protocol, null, handler));
+        List<String> origins = servers.stream().map(TestServer::getOrigin).toList();
+        policy = new FetchPolicy(
+                origins.stream().map(origin -> origin + "/*/").toList(),
+                origins,
+                origins,
+                servers.stream()
+                        .filter(other -> other.protocol == Protocol.HTTP_2)
+                        .map(TestServer::getOrigin)
+                        .toList(),
+                true);
+        return server;
+    }
+
+    TestServer addServer(TestServer server) {
+        servers.add(server);
+        return server;
+    }
+
+    void setLimits(int maxDocumentBytes, int maxConnections) {
+        config = new FetchConfig(
+                config.cacheBytes(),
+                maxDocumentBytes,
+                maxConnections,
+                config.maxFlushInterval(),
+                config.hedgeDelay(),
+                List.of());
+    }
+
+    /** Every host name resolves to the loopback address. */
+    PodFetcher getFetcher() {
+        if (fetcher == null) {
+            fetcher = new PodFetcher(config, () -> policy, authority, group, TimeSource.SYSTEM, eventLoop -> host -> {
+                resolvedHosts.add(host);
+                return CompletableFuture.completedFuture(List.of(NetUtil.LOCALHOST4));
+            });
+        }
+        return fetcher;
+    }
+
+    FetchResult fetchDocument(String url) {
+        return fetchDocument(url, null);
+    }
+
+    FetchResult fetchDocument(String url, PodCredential credential) {
+        return startQuery(List.of(url), credential).get(0).join();
+    }
+
+    List<FetchResult> fetchDocuments(List<String> urls, PodCredential credential) {
+        return startQuery(urls, credential).stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    List<CompletableFuture<FetchResult>> startQuery(List<String> urls, PodCredential credential) {
+        List<CompletableFuture<FetchResult>> results = urls.stream()
+                .map(url -> new CompletableFuture<FetchResult>().orTimeout(2 * GENEROUS_TIMEOUT_MS, MILLISECONDS))
+                .toList();
+        long nowNanos = System.nanoTime();
+        FetchContext context =
+                new FetchContext("user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60);
+        FetchSession session = getFetcher()
+                .openSession(
+                        context, (requestId, result) -> results.get(requestId).complete(result));
+        for (int index = 0; index < urls.size(); index++) {
+            session.requestDocument(index, urls.get(index));
+        }
+        session.flushRequests();
+        return results;
+    }
+
+    static List<String> createUrls(int count, IntFunction<String> urlFactory) {
+        return IntStream.range(0, count).mapToObj(urlFactory).toList();
+    }
+
+    static String getBodyText(FetchResult result) {
+        assertThat(result).isInstanceOf(FetchResult.Fetched.class);
+        return new String(((FetchResult.Fetched) result).body(), UTF_8);
+    }
+}

@@ -1,0 +1,196 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.PodCredential;
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchResult.Missed;
+import io.ltq.fetch.TestServer.Protocol;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ResponseHandlingTest extends LoopbackFixture {
+    @ParameterizedTest
+    @EnumSource
+    void mapsStatusesToOutcomes(Protocol protocol) {
+        String origin = startServer(
+                        protocol,
+                        call -> call.sendStatus(
+                                Integer.parseInt(call.path().substring(1, 4)), "location", "../moved/doc?x=1#it"))
+                .getOrigin();
+
+        assertThat(fetchDocuments(
+                        Stream.of(301, 304, 401, 403, 404, 410, 500)
+                                .map(status -> origin + "/" + status + "/doc")
+                                .toList(),
+                        null))
+                .containsExactly(
+                        new FetchResult.Redirected(origin + "/moved/doc?x=1"),
+                        new Missed(Reason.HTTP_ERROR, 304),
+                        new FetchResult.Denied(401),
+                        new FetchResult.Denied(403),
+                        new FetchResult.Absent(404),
+                        new FetchResult.Absent(410),
+                        new Missed(Reason.HTTP_ERROR, 500));
+    }
+
+    @Test
+    void refusesRedirectToOtherScheme() {
+        TestServer server =
+                startServer(Protocol.HTTP_1, call -> call.sendStatus(302, "location", "mailto:a@example.org"));
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.HTTP_ERROR, 302));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void escapesRequestTarget(Protocol protocol) {
+        TestServer server = startServer(protocol, TestServer.Call::sendTurtle);
+
+        assertThat(getBodyText(fetchDocument(server.getOrigin() + "/a/é x\r\nEvil: 1")))
+                .isEqualTo(TestServer.TURTLE);
+        assertThat(server.calls.get(0).path()).isEqualTo("/a/%C3%A9%20x%0D%0AEvil:%201");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void hashesHubSizedBodyAfterDecoding(Protocol protocol) throws Exception {
+        byte[] body = TestServer.TURTLE.repeat(1_000_000).getBytes(UTF_8);
+        byte[] compressed = compressBody(body);
+        String origin = startServer(protocol, call -> {
+                    boolean gzip = call.path().endsWith("gzip");
+                    call.sendResponse(200, gzip ? compressed : body, "content-encoding", gzip ? "gzip" : "identity");
+                })
+                .getOrigin();
+
+        for (FetchResult result : fetchDocuments(List.of(origin + "/a/plain", origin + "/a/gzip"), null)) {
+            assertThat(Arrays.mismatch(((FetchResult.Fetched) result).body(), body))
+                    .isEqualTo(-1);
+            assertThat(((FetchResult.Fetched) result).sha256())
+                    .isEqualTo(MessageDigest.getInstance("SHA-256").digest(body));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void limitsSizeOfRdfBodiesOnly(Protocol protocol) throws IOException {
+        setLimits(10_000, 100);
+        byte[] compressed = compressBody(new byte[10_001]);
+        String origin = startServer(protocol, call -> {
+                    switch (call.path()) {
+                        case "/a/gzip" -> call.sendResponse(200, compressed, "content-encoding", "gzip");
+                        case "/a/image" -> call.sendResponse(200, new byte[500_000], "content-type", "image/png");
+                        default ->
+                            call.sendResponse(
+                                    200, new byte[Integer.parseInt(call.path().substring(3))]);
+                    }
+                })
+                .getOrigin();
+
+        assertThat(fetchDocument(origin + "/a/10001")).isEqualTo(new Missed(Reason.TOO_LARGE, 0));
+        assertThat(fetchDocument(origin + "/a/gzip")).isEqualTo(new Missed(Reason.TOO_LARGE, 0));
+        assertThat(fetchDocument(origin + "/a/image")).isEqualTo(new FetchResult.NotRdf("image/png"));
+        assertThat(getBodyText(fetchDocument(origin + "/a/10000"))).hasSize(10_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void failsOnHalfBody(Protocol protocol) {
+        TestServer server = startServer(protocol, call -> call.sendHalfBody().addListener(ChannelFutureListener.CLOSE));
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.UNREACHABLE, 0));
+    }
+
+    @Test
+    void failsOnTruncatedGzip() throws IOException {
+        byte[] compressed = compressBody(TestServer.TURTLE.getBytes(UTF_8));
+        TestServer server = startServer(
+                Protocol.HTTP_1,
+                call -> call.sendResponse(
+                        200, Arrays.copyOf(compressed, compressed.length - 9), "content-encoding", "gzip"));
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.HTTP_ERROR, 0));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void timesOutBodyThatDoesNotEnd(Protocol protocol) {
+        fetchTimeoutMs = 200;
+        TestServer server = startServer(protocol, TestServer.Call::sendHalfBody);
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.TIMEOUT, 0));
+    }
+
+    /** In each raw response, {@code |} stands for CRLF. It is sent a byte at a time, and then the connection is closed. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = " => ",
+            value = {
+                "HTTP/1.1 200 OK|CONTENT-TYPE: Text/Turtle; charset=UTF-8|Transfer-Encoding: chunked||2;x=y|ab|1|c|0|T: v|| => abc",
+                "HTTP/1.0 200 OK|Content-Type: text/turtle||abc => abc",
+                "HTTP/1.1 103 Early Hints|Link: </x>||HTTP/1.1 200|Content-Type:text/turtle|Content-Length: 3 ||abc => abc",
+                "HTTP/1.1 200 OK|Content-Type: text/turtle|Transfer-Encoding: chunked||3|abc| => UNREACHABLE",
+                "HTTP/1.1 200 OK|Content-Type: text/tur => UNREACHABLE",
+                "HTTP/1.1 200 OK|Content-Type: text/turtle|Content-Length: 2|Content-Length: 3||abc => HTTP_ERROR",
+                "SSH-2.0-OpenSSH|| => HTTP_ERROR"
+            })
+    void readsHttp1Framing(String rawResponse, String expected) {
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            ChannelHandlerContext socket = call.context().pipeline().firstContext();
+            for (byte octet : rawResponse.replace("|", "\r\n").getBytes(US_ASCII)) {
+                socket.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {octet}));
+            }
+            socket.close();
+        });
+
+        FetchResult result = fetchDocument(server.getOrigin() + "/a/doc");
+
+        assertThat(result instanceof Missed missed ? missed.reason().name() : getBodyText(result))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void revalidatesWithinOneCredential(Protocol protocol) {
+        TestServer server = startServer(protocol, call -> {
+            if (call.headers().contains("if-none-match")) {
+                call.sendStatus(304);
+            } else {
+                call.sendResponse(200, call.headers().get("authorization").getBytes(UTF_8), "etag", "\"same\"");
+            }
+        });
+        String url = server.getOrigin() + "/a/doc";
+
+        for (String token : List.of("alice", "bob", "alice")) {
+            assertThat(getBodyText(fetchDocument(url, new PodCredential.Bearer(token))))
+                    .isEqualTo("Bearer " + token);
+        }
+        assertThat(server.calls)
+                .extracting(call -> call.headers().get("if-none-match"))
+                .containsExactly(null, null, "\"same\"");
+    }
+
+    private static byte[] compressBody(byte[] body) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(body);
+        }
+        return compressed.toByteArray();
+    }
+}

@@ -1,0 +1,162 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A loopback pod server on Netty's own codecs, which records its requests and answers as each test directs. */
+final class TestServer implements AutoCloseable {
+    static final String TURTLE = "<#a> <#b> <#c> .";
+
+    enum Protocol {
+        HTTP_1,
+        HTTP_2
+    }
+
+    /** A received request. Closing its context closes the HTTP/1.1 connection or resets the HTTP/2 stream. */
+    record Call(String path, HttpHeaders headers, String body, long arrivalNanos, ChannelHandlerContext context) {
+        void sendTurtle(String... fields) {
+            sendResponse(200, TURTLE.getBytes(UTF_8), fields);
+        }
+
+        void sendStatus(int status, String... fields) {
+            sendResponse(status, status == 304 ? new byte[0] : TURTLE.getBytes(UTF_8), fields);
+        }
+
+        /** {@code fields} alternates names and values, which replace the defaults. */
+        void sendResponse(int status, byte[] content, String... fields) {
+            context.write(createHead(status, content.length, fields));
+            context.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(content)));
+        }
+
+        ChannelFuture sendHalfBody() {
+            context.write(createHead(200, 2 * TURTLE.length()));
+            return context.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(TURTLE, UTF_8)));
+        }
+
+        Channel getConnection() {
+            return context.channel() instanceof Http2StreamChannel stream ? stream.parent() : context.channel();
+        }
+
+        private static HttpResponse createHead(int status, int contentLength, String... fields) {
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+            head.headers().set("content-type", "text/turtle").setInt("content-length", contentLength);
+            for (int index = 0; index < fields.length; index += 2) {
+                head.headers().set(fields[index], fields[index + 1]);
+            }
+            return head;
+        }
+    }
+
+    final List<Call> calls = new CopyOnWriteArrayList<>();
+    final Protocol protocol;
+    private final EventLoopGroup group = Transports.createEventLoopGroup(1, "test-server");
+    private final Consumer<Call> handler;
+    private final Channel listener;
+    volatile Http2Settings settings = Http2Settings.defaultSettings().maxHeaderListSize(100_000);
+
+    TestServer(Protocol protocol, SslContext tls, Consumer<Call> handler) {
+        this.protocol = protocol;
+        this.handler = handler;
+        listener = new ServerBootstrap()
+                .group(group)
+                .channel(Transports.getServerSocketChannelClass())
+                .childHandler(createInitializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    if (protocol == Protocol.HTTP_1) {
+                        addCallHandler(channel, new HttpServerCodec(16_384, 100_000, 8192));
+                        return;
+                    }
+                    channel.pipeline()
+                            .addLast(
+                                    Http2FrameCodecBuilder.forServer()
+                                            .initialSettings(settings)
+                                            .build(),
+                                    new Http2MultiplexHandler(createInitializer(stream ->
+                                            addCallHandler(stream, new Http2StreamFrameToHttpObjectCodec(true)))),
+                                    new CallHandler());
+                }))
+                .bind(NetUtil.LOCALHOST4, 0)
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    String getOrigin() {
+        return "http://127.0.0.1:" + getPort();
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    }
+
+    static ChannelHandler createInitializer(Consumer<Channel> action) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                action.accept(channel);
+            }
+        };
+    }
+
+    private void addCallHandler(Channel channel, ChannelHandler codec) {
+        channel.pipeline().addLast(codec, new HttpObjectAggregator(65_536), new CallHandler());
+    }
+
+    private final class CallHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            Call call = new Call(
+                    request.uri(), request.headers(), request.content().toString(UTF_8), System.nanoTime(), context);
+            calls.add(call);
+            handler.accept(call);
+        }
+
+        /** The client ends every connection with a reset. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+                context.fireExceptionCaught(cause);
+            }
+            context.close();
+        }
+    }
+}
