@@ -1,0 +1,229 @@
+package io.ltq.server;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.server.directory.Failures;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.Problems;
+import io.ltq.server.http.TlsOptions;
+import io.ltq.server.sparql.SparqlEndpoint;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.CorsHandler;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the same routes on the public port and the forward port. It has event loops of its own, so that heartbeats
+ * and {@code busy} replies do not wait behind the work of queries.
+ */
+final class ApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    private static final int EVENT_LOOP_COUNT = 2;
+    private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+    private static final int MAX_HEADER_BYTES = 32 << 10;
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+    /** Longer than the largest {@code timeoutMs}, for which a {@code /sparql} call transfers nothing. */
+    private static final int IDLE_TIMEOUT_SECONDS = 3900;
+
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+    private final ApiConfig config;
+    private final MeterRegistry registry;
+    private final List<HttpServer> httpServers = new CopyOnWriteArrayList<>();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(EVENT_LOOP_COUNT)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+
+    ApiServer(ApiConfig config, MeterRegistry registry) {
+        this.config = config;
+        this.registry = registry;
+    }
+
+    Vertx getVertx() {
+        return vertx;
+    }
+
+    /** Blocks until both ports are bound. */
+    void listen(Consumer<Router> routes) throws IOException {
+        Supplier<Deployable> servers = () -> context -> Future.all(
+                startServer(createPublicOptions(), createPublicRouter(), routes),
+                startServer(createForwardOptions(), createForwardRouter(), routes));
+        try {
+            vertx.deployVerticle(servers, new DeploymentOptions().setInstances(EVENT_LOOP_COUNT))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException exception) {
+            throw new IOException(
+                    "cannot serve the API on " + config.bindAddress() + ", ports " + config.port() + " and "
+                            + config.forwardPort() + ": "
+                            + Failures.unwrapFailure(exception).getMessage(),
+                    exception);
+        }
+    }
+
+    /** Gives the responses in progress a short time to end. */
+    @Override
+    public void close() {
+        Future.join(httpServers.stream()
+                        .map(server -> server.shutdown(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                        .toList())
+                .otherwiseEmpty()
+                .await();
+        vertx.close().await();
+    }
+
+    private Future<HttpServer> startServer(HttpServerOptions options, Router router, Consumer<Router> routes) {
+        routes.accept(router);
+        addErrorHandler(router, ErrorCode.INVALID_REQUEST, request -> "the request's URL or Host header is malformed");
+        addErrorHandler(
+                router,
+                ErrorCode.NOT_FOUND,
+                request -> "there is no resource " + request.path() + "; /openapi.json lists the calls");
+        addErrorHandler(router, ErrorCode.METHOD_NOT_ALLOWED, request -> {
+            request.response().putHeader(HttpHeaders.ALLOW, listAllowedMethods(router, request.path()));
+            return request.path() + " does not support the method " + request.method();
+        });
+        router.errorHandler(
+                ErrorCode.INTERNAL_ERROR.getHttpStatus(),
+                routing -> Problems.sendProblem(routing.request(), routing.failure()));
+        return vertx.createHttpServer(options)
+                .requestHandler(router)
+                .invalidRequestHandler(ApiServer::rejectInvalidRequest)
+                .exceptionHandler(failure ->
+                        LOG.debug("Connection failed: {}", failure.getClass().getName()))
+                .listen()
+                .onSuccess(httpServers::add);
+    }
+
+    private Router createPublicRouter() {
+        Router router = Router.router(vertx);
+        router.route().handler(this::prepareResponse);
+        List<String> origins = config.corsOrigins();
+        CorsHandler cors = CorsHandler.create()
+                .addOrigins(origins.contains("*") ? List.of() : origins)
+                .allowedMethods(Set.of(HttpMethod.GET, HttpMethod.POST, HttpMethod.PUT, HttpMethod.DELETE))
+                .exposedHeaders(Set.of(
+                        "Location",
+                        "Retry-After",
+                        "Link",
+                        SparqlEndpoint.STATUS_HEADER,
+                        SparqlEndpoint.QUERY_ID_HEADER))
+                .maxAgeSeconds(3600);
+        // Other origins get no CORS headers. The handler would answer 403, also to the console behind a proxy.
+        router.route().handler(routing -> {
+            String origin = routing.request().getHeader(HttpHeaders.ORIGIN);
+            if (origin != null && (origins.contains("*") || origins.contains(origin))) {
+                cors.handle(routing);
+            } else {
+                routing.next();
+            }
+        });
+        return router;
+    }
+
+    private Router createForwardRouter() {
+        Router router = Router.router(vertx);
+        router.route().handler(ApiCall::markForwarded);
+        return router;
+    }
+
+    private void prepareResponse(RoutingContext routing) {
+        routing.response()
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .putHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+                .putHeader("X-Content-Type-Options", "nosniff");
+        routing.addHeadersEndHandler(unused -> registry.counter(
+                        "ltq.http.responses",
+                        "status",
+                        String.valueOf(routing.response().getStatusCode()))
+                .increment());
+        routing.next();
+    }
+
+    private HttpServerOptions createPublicOptions() {
+        HttpServerOptions options = createOptions(config.port());
+        if (config.tlsFiles() != null) {
+            TlsOptions.enableTls(
+                    options,
+                    config.tlsFiles().certificateFile(),
+                    config.tlsFiles().keyFile());
+        }
+        return options;
+    }
+
+    private HttpServerOptions createForwardOptions() {
+        HttpServerOptions options = createOptions(config.forwardPort());
+        if (config.certificates() != null) {
+            TlsOptions.enableMutualTls(options.setClientAuth(ClientAuth.REQUIRED), config.certificates());
+        }
+        return options;
+    }
+
+    private HttpServerOptions createOptions(int port) {
+        // After an h2c upgrade, Java's HttpClient fails the calls beyond the connection's stream limit.
+        return new HttpServerOptions()
+                .setHost(config.bindAddress())
+                .setPort(port)
+                .setHttp2ClearTextEnabled(false)
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHandle100ContinueAutomatically(true)
+                .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+    }
+
+    private static void addErrorHandler(Router router, ErrorCode code, Function<HttpServerRequest, String> detail) {
+        router.errorHandler(
+                code.getHttpStatus(),
+                routing -> Problems.sendProblem(
+                        routing.request(), new LtqException(code, detail.apply(routing.request()))));
+    }
+
+    private static String listAllowedMethods(Router router, String path) {
+        return router.getRoutes().stream()
+                .filter(route ->
+                        route.getPath() != null && path.matches(route.getPath().replace(":id", "[^/]+")))
+                .flatMap(route -> route.methods().stream().map(HttpMethod::name))
+                .sorted()
+                .collect(Collectors.joining(", "));
+    }
+
+    private static void rejectInvalidRequest(HttpServerRequest request) {
+        Problems.sendProblem(
+                request,
+                request.decoderResult().cause() instanceof TooLongFrameException
+                        ? new LtqException(
+                                ErrorCode.REQUEST_TOO_LARGE,
+                                "the request line exceeds " + MAX_REQUEST_LINE_BYTES + " bytes or the headers exceed "
+                                        + MAX_HEADER_BYTES + " bytes; send a long query with POST")
+                        : new LtqException(ErrorCode.INVALID_REQUEST, "the request is not valid HTTP/1.1"));
+        request.connection().close();
+    }
+}

@@ -1,0 +1,95 @@
+package io.ltq.server;
+
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.directory.ClusterAccess;
+import io.ltq.server.directory.LocalQueries;
+import io.ltq.server.directory.PartitionDetector;
+import io.ltq.server.directory.QueryDirectory;
+import io.ltq.server.directory.QueryLauncher;
+import io.ltq.server.directory.QueryRecorder;
+import io.ltq.server.http.Forwarder;
+import io.ltq.server.queries.QueryEndpoints;
+import io.ltq.server.queries.QuerySubmitter;
+import io.ltq.server.sparql.SparqlEndpoint;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.vertx.core.Vertx;
+import io.vertx.ext.web.Router;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the handling of queries, from the endpoints to the engine, and owns its threads. Thread-safe. */
+final class QueryService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+
+    private final ClusterAccess cluster;
+    private final AdmissionController admission;
+    private final LocalQueries localQueries;
+    private final QueryLauncher launcher;
+    private final PartitionDetector partitionDetector;
+    private final ExecutorService workers = ThreadPools.createCpuPool("ltq-launcher");
+    private final ScheduledExecutorService maintenance =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-directory", true));
+
+    QueryService(
+            ClusterAccess cluster,
+            QueryEngine engine,
+            AdmissionController admission,
+            LocalQueries localQueries,
+            MeterRegistry registry) {
+        this.cluster = cluster;
+        this.admission = admission;
+        this.localQueries = localQueries;
+        launcher = new QueryLauncher(cluster, engine, admission, localQueries, new QueryRecorder(registry), workers);
+        partitionDetector = new PartitionDetector(cluster.membership(), admission::hasPeerReports);
+        long intervalMillis = MAINTENANCE_INTERVAL.toMillis();
+        maintenance.scheduleWithFixedDelay(
+                this::maintainQueries, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Creates the endpoints once, and returns the function that adds them to a router. */
+    Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder) {
+        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, forwarder);
+        QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
+        Consumer<Router> queryRoutes = new QueryEndpoints(authenticator, submitter, directory, forwarder)::addRoutes;
+        return queryRoutes.andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);
+    }
+
+    boolean isIdle() {
+        return admission.isIdle();
+    }
+
+    /** Stops the running queries, so that their clients resume them on another node. */
+    void abandonQueries(String reason) {
+        for (QueryHandle query : localQueries.listRunningQueries()) {
+            LOG.warn(
+                    "Abandoning a query: query_id={} reason={}",
+                    query.getAccepted().id(),
+                    reason);
+            query.abandonQuery();
+        }
+    }
+
+    @Override
+    public void close() {
+        maintenance.shutdownNow();
+        workers.shutdown();
+    }
+
+    private void maintainQueries() {
+        localQueries.evictQueries();
+        if (partitionDetector.detectPartition(MAINTENANCE_INTERVAL)) {
+            abandonQueries("partition");
+        }
+    }
+}

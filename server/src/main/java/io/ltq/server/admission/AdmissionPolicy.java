@@ -1,0 +1,169 @@
+package io.ltq.server.admission;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether to accept a query, from samples alone: it has no clock, thread or I/O. Thread-safe.
+ *
+ * <p>An accepted query costs nothing at first and thousands of documents a second later, so measured load cannot stop
+ * a burst. The policy is a leaky bucket of predicted work instead. Admission charges the expected document count of
+ * the query's template, and the charge is corrected as the query grows and when it ends. The bucket drains at the
+ * target share of the measured capacity. Event loop lag and memory are further limits, for costs that document counts
+ * do not predict. The constants come from the simulations in journal/admission.md.
+ */
+final class AdmissionPolicy {
+    /** The size of the bucket, in seconds of capacity. */
+    private static final double BURST_SECONDS = 2.25;
+
+    private static final double MAX_LAG_SECONDS = 0.3;
+    private static final double MAX_MEMORY_UTILIZATION = 0.9;
+
+    /** The fixed cost of compiling, logging and streaming a query, in documents. */
+    private static final int QUERY_OVERHEAD = 20;
+
+    /** A user with more than this share of the running work is refused from {@link #HEAVY_USER_PRESSURE} on. */
+    private static final double HEAVY_USER_SHARE = 0.25;
+
+    private static final double HEAVY_USER_PRESSURE = 2.0 / 3;
+
+    /** Below this pressure a query stays on the node that received it. */
+    private static final double BALANCING_PRESSURE = 0.25;
+
+    /** A peer's report is slightly old and other nodes read it too, so it must show much less pressure than here. */
+    private static final double PEER_PRESSURE_RATIO = 0.5;
+
+    private static final int MAX_TEMPLATE_COUNT = 10_000;
+
+    /** One admitted query. Its fields are guarded by the policy's lock. */
+    static final class Ticket {
+        private final UserLoad user;
+        private final QueryTemplate template;
+        private final int maxDocuments;
+        private final boolean provisional;
+        private final double expectedDocumentCount;
+        private int settledDocumentCount;
+        private double charge;
+
+        private Ticket(UserLoad user, QueryTemplate template, int maxDocuments) {
+            this.user = user;
+            this.template = template;
+            this.maxDocuments = maxDocuments;
+            provisional = template.isProvisional();
+            expectedDocumentCount = template.getExpectedDocumentCount();
+        }
+
+        private double predictWork(int knownDocumentCount) {
+            double expected = provisional ? template.getExpectedDocumentCount() : expectedDocumentCount;
+            return QUERY_OVERHEAD + Math.min(maxDocuments, Math.max(knownDocumentCount, expected));
+        }
+    }
+
+    private static final class UserLoad {
+        private final String name;
+        private int queryCount;
+        private double charge;
+
+        private UserLoad(String name) {
+            this.name = name;
+        }
+    }
+
+    private final double targetUtilization;
+    private final CapacityEstimator capacity;
+    private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
+            .maximumSize(MAX_TEMPLATE_COUNT)
+            .executor(Runnable::run)
+            .build();
+    private final Map<String, UserLoad> users = new HashMap<>();
+    private double backlog;
+    private double runningCharge;
+    private double workSinceSample;
+    private double resourcePressure;
+
+    AdmissionPolicy(int coreCount, double targetUtilization) {
+        this.targetUtilization = targetUtilization;
+        capacity = new CapacityEstimator(coreCount);
+    }
+
+    /** Returns a ticket, or null if the query must be refused. */
+    synchronized @Nullable Ticket tryAdmitQuery(String user, int templateHash, int maxDocuments) {
+        UserLoad load = users.get(user);
+        boolean heavy = load != null && load.queryCount > 1 && load.charge > HEAVY_USER_SHARE * runningCharge;
+        return getPressure() < (heavy ? HEAVY_USER_PRESSURE : 1) ? admitQuery(user, templateHash, maxDocuments) : null;
+    }
+
+    /** Admits a query whatever the load. */
+    synchronized Ticket admitQuery(String user, int templateHash, int maxDocuments) {
+        QueryTemplate template = templates.get(templateHash, hash -> new QueryTemplate());
+        Ticket ticket = new Ticket(users.computeIfAbsent(user, UserLoad::new), template, maxDocuments);
+        ticket.user.queryCount++;
+        setCharge(ticket, ticket.predictWork(0));
+        workSinceSample += QUERY_OVERHEAD;
+        return ticket;
+    }
+
+    synchronized void recordProgress(Ticket ticket, int settledDocumentCount, int pendingDocumentCount) {
+        workSinceSample += settledDocumentCount - ticket.settledDocumentCount;
+        ticket.settledDocumentCount = settledDocumentCount;
+        int knownDocumentCount = settledDocumentCount + pendingDocumentCount;
+        ticket.template.recordRunningQuery(knownDocumentCount);
+        setCharge(ticket, ticket.predictWork(knownDocumentCount));
+    }
+
+    /** Ends the use of {@code ticket}; {@code representative} is false for a query that stopped early. */
+    synchronized void releaseTicket(Ticket ticket, boolean representative) {
+        if (representative) {
+            ticket.template.recordEndedQuery(ticket.settledDocumentCount);
+        }
+        setCharge(ticket, QUERY_OVERHEAD + ticket.settledDocumentCount);
+        runningCharge -= ticket.charge;
+        ticket.user.charge -= ticket.charge;
+        if (--ticket.user.queryCount == 0) {
+            users.remove(ticket.user.name);
+        }
+    }
+
+    synchronized void recordSample(LoadSample sample) {
+        if (workSinceSample > 0) {
+            capacity.recordSample(
+                    sample.intervalSeconds(), workSinceSample / sample.intervalSeconds(), sample.utilization());
+        }
+        workSinceSample = 0;
+        double drained = targetUtilization * capacity.getCapacity() * sample.intervalSeconds();
+        // The work of ended queries is done, however low the capacity estimate is.
+        backlog = Math.max(0, Math.min(backlog - drained, runningCharge));
+        resourcePressure =
+                Math.max(sample.lagSeconds() / MAX_LAG_SECONDS, sample.memoryUtilization() / MAX_MEMORY_UTILIZATION);
+    }
+
+    /** Returns the used share of the scarcest limit. It is 0 while no query runs, whatever else loads the machine. */
+    synchronized double getPressure() {
+        return isIdle() ? 0 : Math.max(resourcePressure, backlog / (BURST_SECONDS * capacity.getBurstCapacity()));
+    }
+
+    /** Returns the pressure below which a peer should run a new query instead of this node; 0 if none should. */
+    double getPeerPressureLimit() {
+        double pressure = getPressure();
+        return pressure < BALANCING_PRESSURE ? 0 : PEER_PRESSURE_RATIO * Math.min(1, pressure);
+    }
+
+    synchronized boolean isIdle() {
+        return users.isEmpty();
+    }
+
+    synchronized double getCapacity() {
+        return capacity.getCapacity();
+    }
+
+    private void setCharge(Ticket ticket, double charge) {
+        double increase = charge - ticket.charge;
+        ticket.charge = charge;
+        ticket.user.charge += increase;
+        runningCharge += increase;
+        backlog = Math.max(0, backlog + increase);
+    }
+}

@@ -1,0 +1,45 @@
+package io.ltq.server.auth;
+
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may call the API.
+ *
+ * @param issuers the trusted OpenID issuers; without any, every query is anonymous
+ * @param audiences a token must name one of these in {@code aud}; empty for no check
+ * @param operators users, as {@code "ISSUER SUBJECT"}, who may call the operator endpoints
+ * @param operatorToken a static bearer token for the operator endpoints
+ */
+public record AuthConfig(
+        List<String> issuers,
+        List<String> audiences,
+        boolean allowAnonymous,
+        List<String> operators,
+        @Nullable String operatorToken) {
+    private static final int MIN_OPERATOR_TOKEN_LENGTH = 16;
+
+    public AuthConfig {
+        for (String issuer : issuers) {
+            if (!issuer.matches("https?://[^\\s?#]+") || URI.create(issuer).getHost() == null) {
+                throw new IllegalArgumentException("--issuer must be an http(s) URL, got '" + issuer + "'");
+            }
+        }
+        for (String operator : operators) {
+            if (!operator.contains(" ")) {
+                throw new IllegalArgumentException(
+                        "--operator must be an issuer URL, a space and a WebID or subject, got '" + operator + "'");
+            }
+        }
+        if (operatorToken != null && operatorToken.length() < MIN_OPERATOR_TOKEN_LENGTH) {
+            throw new IllegalArgumentException("the operator token must have at least " + MIN_OPERATOR_TOKEN_LENGTH
+                    + " characters, got " + operatorToken.length());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "AuthConfig[issuers=" + issuers + "]";
+    }
+}

@@ -1,0 +1,106 @@
+package io.ltq.server.directory;
+
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries in this node's memory: all that run here, and a cache of ended ones. An abandoned query is in neither,
+ * since only its log says what became of it. Thread-safe.
+ */
+public final class LocalQueries {
+    /** Readers of a log see its last record slightly after its writer, so the newest entries are never evicted. */
+    private static final long MIN_RESIDENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long ENTRY_OVERHEAD_BYTES = 4096;
+
+    private record EndedQuery(QueryLocation.Local location, long sizeBytes, long addedAtNanos, long lifetimeNanos) {
+        boolean isExpired(long nowNanos) {
+            return nowNanos - addedAtNanos >= lifetimeNanos;
+        }
+    }
+
+    private final Duration retention;
+    private final long maxEndedBytes;
+    private final TimeSource time;
+    private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
+    private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
+    private long endedBytes;
+
+    public LocalQueries(Duration retention, long maxEndedBytes, TimeSource time) {
+        this.retention = retention;
+        this.maxEndedBytes = maxEndedBytes;
+        this.time = time;
+    }
+
+    public synchronized List<QueryHandle> listRunningQueries() {
+        return runningQueries.values().stream().map(QueryLocation.Local::query).toList();
+    }
+
+    public synchronized long getEndedBytes() {
+        return endedBytes;
+    }
+
+    /** Evicts the oldest ended queries while they are past retention or exceed the memory bound. */
+    public synchronized void evictQueries() {
+        long nowNanos = time.getNanos();
+        for (Iterator<EndedQuery> iterator = endedQueries.values().iterator(); iterator.hasNext(); ) {
+            EndedQuery oldest = iterator.next();
+            boolean exceedsBound =
+                    endedBytes > maxEndedBytes && nowNanos - oldest.addedAtNanos() >= MIN_RESIDENCE_NANOS;
+            if (!exceedsBound && !oldest.isExpired(nowNanos)) {
+                return;
+            }
+            iterator.remove();
+            endedBytes -= oldest.sizeBytes();
+        }
+    }
+
+    synchronized QueryLocation.@Nullable Local findQuery(String queryId) {
+        EndedQuery ended = endedQueries.get(queryId);
+        return ended == null || ended.isExpired(time.getNanos()) ? runningQueries.get(queryId) : ended.location();
+    }
+
+    void addRunningQuery(QueryLocation.Local location) {
+        synchronized (this) {
+            runningQueries.put(location.query().getAccepted().id(), location);
+        }
+        location.query().getStopFuture().thenRun(() -> removeStoppedQuery(location));
+    }
+
+    /** Caches a query that was read from its log, if it has ended. Returns false if it is past retention. */
+    synchronized boolean retainLoggedQuery(QueryLocation.Local location) {
+        QueryHandle query = location.query();
+        // The log does not say when an interrupted query lost its node, only that it was before its deadline.
+        long stoppedAtMillis = query.getUpdatedAtMillis()
+                + (query.isAbandoned() ? query.getRequest().timeoutMs() : 0);
+        long lifetimeMillis = stoppedAtMillis + retention.toMillis() - time.getEpochMillis();
+        if (lifetimeMillis > 0 && !query.isAbandoned()) {
+            addEndedQuery(location, TimeUnit.MILLISECONDS.toNanos(lifetimeMillis));
+        }
+        return lifetimeMillis > 0;
+    }
+
+    private synchronized void removeStoppedQuery(QueryLocation.Local location) {
+        runningQueries.remove(location.query().getAccepted().id(), location);
+        if (!location.query().isAbandoned()) {
+            addEndedQuery(location, retention.toNanos());
+        }
+    }
+
+    private void addEndedQuery(QueryLocation.Local location, long lifetimeNanos) {
+        long sizeBytes = ENTRY_OVERHEAD_BYTES + location.query().getRetainedBytes();
+        EndedQuery replaced = endedQueries.put(
+                location.query().getAccepted().id(),
+                new EndedQuery(location, sizeBytes, time.getNanos(), lifetimeNanos));
+        endedBytes += sizeBytes - (replaced == null ? 0 : replaced.sizeBytes());
+        evictQueries();
+    }
+}

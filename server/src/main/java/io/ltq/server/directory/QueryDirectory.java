@@ -1,0 +1,125 @@
+package io.ltq.server.directory;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.log.QueryLogStore.LogWriter;
+import io.ltq.cluster.membership.Membership;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.auth.Identity;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Finds a query by its id: in this node's memory, else on the live node that writes its log, else in the log.
+ * Thread-safe; no method blocks.
+ *
+ * <p>Invariant: the lookups of one id that miss in memory run one at a time. Concurrent resumes therefore cause one
+ * takeover, and no lookup can mistake a log that this node has just claimed for one that it has abandoned.
+ */
+public final class QueryDirectory {
+    private record Lookup(String queryId, Identity identity, QueryIntent intent) {}
+
+    private final ClusterAccess cluster;
+    private final LocalQueries localQueries;
+    private final QueryLauncher launcher;
+    private final Executor workers;
+    private final Map<String, CompletableFuture<?>> latestLookups = new ConcurrentHashMap<>();
+
+    /** Logs are decoded on {@code workers}. */
+    public QueryDirectory(ClusterAccess cluster, LocalQueries localQueries, QueryLauncher launcher, Executor workers) {
+        this.cluster = cluster;
+        this.localQueries = localQueries;
+        this.launcher = launcher;
+        this.workers = workers;
+    }
+
+    /**
+     * Locates a query of {@code identity}, and takes it over if it is interrupted and {@code intent} says so. The
+     * future fails with {@code unavailable}, or with the same {@code query_not_found} for every cause.
+     */
+    public CompletableFuture<QueryLocation> locateQuery(String queryId, Identity identity, QueryIntent intent) {
+        Lookup lookup = new Lookup(queryId, identity, intent);
+        return searchMemory(lookup, this::enqueueLogSearch)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) ? createNotFound() : failure));
+    }
+
+    private CompletableFuture<QueryLocation> searchMemory(
+            Lookup lookup, Function<Lookup, CompletableFuture<QueryLocation>> fallback) {
+        QueryLocation.Local local = localQueries.findQuery(lookup.queryId());
+        if (local == null || local.query().isAbandoned()) {
+            return fallback.apply(lookup);
+        }
+        return isOwnedBy(local.query(), lookup.identity())
+                ? CompletableFuture.completedFuture(local)
+                : CompletableFuture.failedFuture(createNotFound());
+    }
+
+    private CompletableFuture<QueryLocation> enqueueLogSearch(Lookup lookup) {
+        CompletableFuture<Lookup> completion = new CompletableFuture<>();
+        CompletableFuture<?> predecessor = latestLookups.put(lookup.queryId(), completion);
+        return (predecessor == null ? CompletableFuture.completedFuture(lookup) : predecessor)
+                .thenComposeAsync(unused -> searchMemory(lookup, this::searchLog), workers)
+                .whenComplete((location, failure) -> {
+                    latestLookups.remove(lookup.queryId(), completion);
+                    completion.complete(lookup);
+                });
+    }
+
+    private CompletableFuture<QueryLocation> searchLog(Lookup lookup) {
+        return cluster.logStore().findWriter(lookup.queryId()).thenCompose(writer -> {
+            Membership membership = cluster.membership();
+            if (!isSameProcess(membership.getSelf(), writer)) {
+                for (Member member : membership.getMembers()) {
+                    if (isSameProcess(member, writer)) {
+                        return CompletableFuture.completedFuture(new QueryLocation.Remote(member));
+                    }
+                }
+                // Recovery fences the writer, which a node with an outdated member list must not do.
+                cluster.readiness().requireReady();
+            }
+            return cluster.logStore()
+                    .recoverRecords(lookup.queryId(), writer)
+                    .thenComposeAsync(records -> resolveStoppedQuery(lookup, writer, records), workers);
+        });
+    }
+
+    private CompletableFuture<QueryLocation> resolveStoppedQuery(
+            Lookup lookup, LogWriter writer, List<byte[]> records) {
+        if (records.isEmpty()) {
+            throw createNotFound();
+        }
+        QueryHandle query = QueryEngine.readQuery(records);
+        QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
+        if (!localQueries.retainLoggedQuery(logged) || !isOwnedBy(query, lookup.identity())) {
+            throw createNotFound();
+        }
+        if (!query.isAbandoned() || lookup.intent() instanceof QueryIntent.Read) {
+            return CompletableFuture.completedFuture(logged);
+        }
+        cluster.readiness().requireReady();
+        return launcher.takeOverQuery(query, writer, lookup.identity(), lookup.intent())
+                .thenApply(resumed -> new QueryLocation.Local(
+                        resumed, cluster.membership().getSelf().nodeId()));
+    }
+
+    private static boolean isSameProcess(Member member, LogWriter writer) {
+        return member.nodeId().equals(writer.nodeId()) && member.incarnation() == writer.incarnation();
+    }
+
+    private static boolean isOwnedBy(QueryHandle query, Identity identity) {
+        return Objects.equals(query.getUser(), identity.user());
+    }
+
+    private static LtqException createNotFound() {
+        return new LtqException(
+                ErrorCode.QUERY_NOT_FOUND, "the query id is unknown, past retention or belongs to another user");
+    }
+}

@@ -1,0 +1,98 @@
+package io.ltq.server.directory;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryRequest;
+import io.ltq.cluster.log.QueryLogStore;
+import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.auth.Identity;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes new and interrupted queries run on this node. Thread-safe; no method blocks. */
+public final class QueryLauncher {
+    private final ClusterAccess cluster;
+    private final QueryEngine engine;
+    private final AdmissionController admission;
+    private final LocalQueries localQueries;
+    private final QueryRecorder recorder;
+    private final Executor workers;
+
+    /** Queries are compiled and their logs decoded on {@code workers}. */
+    public QueryLauncher(
+            ClusterAccess cluster,
+            QueryEngine engine,
+            AdmissionController admission,
+            LocalQueries localQueries,
+            QueryRecorder recorder,
+            Executor workers) {
+        this.cluster = cluster;
+        this.engine = engine;
+        this.admission = admission;
+        this.localQueries = localQueries;
+        this.recorder = recorder;
+        this.workers = workers;
+    }
+
+    /** Starts an admitted query. The future completes once its id survives a crash of this node. */
+    public CompletableFuture<QueryHandle> startQuery(
+            QueryRequest request, Identity identity, AdmissionController.Permit permit) {
+        Caller caller = createCaller(identity, request.podCredential());
+        CompletableFuture<QueryHandle> start = CompletableFuture.supplyAsync(
+                        () -> engine.prepareQuery(request), workers)
+                .thenCompose(prepared -> cluster.logStore()
+                        .createLog()
+                        .thenCompose(log -> engine.startQuery(prepared, log.queryId(), caller, log.log())));
+        return registerQuery(start, permit, "submission");
+    }
+
+    /** Claims an interrupted query of {@code identity} from {@code writer}, and resumes or cancels it. */
+    CompletableFuture<QueryHandle> takeOverQuery(
+            QueryHandle interrupted, QueryLogStore.LogWriter writer, Identity identity, QueryIntent intent) {
+        Function<QueryLogStore.WritableLog, CompletableFuture<QueryHandle>> continuation;
+        if (intent instanceof QueryIntent.Resume resume) {
+            if (interrupted.requiresPodCredential() && resume.podCredential() == null) {
+                throw new LtqException(
+                        ErrorCode.INVALID_REQUEST,
+                        "the query was interrupted and credentials are never stored; POST its podCredential to this URL to resume it");
+            }
+            continuation = log ->
+                    engine.resumeQuery(log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
+        } else {
+            continuation = log -> engine.cancelInterruptedQuery(log.earlierRecords(), log.log());
+        }
+        String queryId = interrupted.getAccepted().id();
+        CompletableFuture<QueryHandle> start =
+                cluster.logStore().claimLog(queryId, writer).thenComposeAsync(continuation, workers);
+        return registerQuery(
+                start,
+                admission.admitResumedQuery(
+                        Objects.requireNonNullElse(identity.user(), queryId), interrupted.getRequest()),
+                "takeover");
+    }
+
+    private CompletableFuture<QueryHandle> registerQuery(
+            CompletableFuture<QueryHandle> start, AdmissionController.Permit permit, String cause) {
+        return start.whenComplete((query, failure) -> {
+            if (failure != null) {
+                permit.releaseUnused();
+                return;
+            }
+            permit.trackQuery(query);
+            recorder.recordStart(query, cause);
+            localQueries.addRunningQuery(new QueryLocation.Local(
+                    query, cluster.membership().getSelf().nodeId()));
+        });
+    }
+
+    private static Caller createCaller(Identity identity, @Nullable PodCredential podCredential) {
+        return new Caller(identity.user(), podCredential != null ? podCredential : identity.token());
+    }
+}

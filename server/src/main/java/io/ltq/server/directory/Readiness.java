@@ -1,0 +1,51 @@
+package io.ltq.server.directory;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.membership.Membership;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Whether this node may start or take over queries. Load has no effect on it. Thread-safe. */
+public final class Readiness {
+    private final Membership membership;
+    private final BooleanSupplier logWritable;
+    private volatile boolean draining;
+
+    public Readiness(Membership membership, BooleanSupplier logWritable) {
+        this.membership = membership;
+        this.logWritable = logWritable;
+    }
+
+    public void startDraining() {
+        draining = true;
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    public boolean isReady() {
+        return findUnreadyReason() == null;
+    }
+
+    /** Throws {@code unavailable}, with the reason, unless this node is ready. */
+    public void requireReady() {
+        String reason = findUnreadyReason();
+        if (reason != null) {
+            throw new LtqException(
+                    ErrorCode.UNAVAILABLE,
+                    "node " + membership.getSelf().nodeId() + " " + reason + "; retry on any node");
+        }
+    }
+
+    private @Nullable String findUnreadyReason() {
+        if (draining) {
+            return "is shutting down";
+        }
+        if (!membership.hasLease()) {
+            return "has no lease from the coordinators";
+        }
+        return logWritable.getAsBoolean() ? null : "cannot reach enough nodes to replicate a query log";
+    }
+}

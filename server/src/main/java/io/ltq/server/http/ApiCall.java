@@ -1,0 +1,192 @@
+package io.ltq.server.http;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.server.directory.Failures;
+import io.netty.handler.codec.http.HttpUtil;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One request with its whole body, and its response. Confined to the event loop of its connection. */
+public final class ApiCall {
+    static final String CLIENT_ADDRESS_HEADER = "Ltq-Client-Address";
+
+    private static final int MAX_BODY_BYTES = 2 << 20;
+    private static final String FORWARDED_KEY = "ltq.forwarded";
+    private static final long RETRY_INTERVAL_MILLIS = 50;
+
+    /** Serves a call. A thrown exception or a failed future becomes a problem response. */
+    @FunctionalInterface
+    public interface Endpoint {
+        Future<?> serveCall(ApiCall call);
+    }
+
+    private final RoutingContext routing;
+    private final Context context;
+    private final Buffer body = Buffer.buffer();
+    private final long receivedAtNanos = System.nanoTime();
+
+    private ApiCall(RoutingContext routing) {
+        this.routing = routing;
+        context = routing.vertx().getOrCreateContext();
+    }
+
+    /** Adapts {@code endpoint} to a route. */
+    public static Handler<RoutingContext> createHandler(Endpoint endpoint) {
+        return routing -> {
+            ApiCall call = new ApiCall(routing);
+            call.receiveBody()
+                    .compose(unused -> endpoint.serveCall(call))
+                    .onFailure(failure -> Problems.sendProblem(routing.request(), failure));
+        };
+    }
+
+    /** The first handler on the forward port. */
+    public static void markForwarded(RoutingContext routing) {
+        routing.put(FORWARDED_KEY, true).next();
+    }
+
+    /** Returns whether another node forwarded this call, in which case it must not be forwarded again. */
+    public boolean isForwarded() {
+        return routing.get(FORWARDED_KEY) != null;
+    }
+
+    public HttpServerRequest getRequest() {
+        return routing.request();
+    }
+
+    public HttpServerResponse getResponse() {
+        return routing.response();
+    }
+
+    public Context getContext() {
+        return context;
+    }
+
+    public Buffer getBody() {
+        return body;
+    }
+
+    public @Nullable String getAuthorization() {
+        return getRequest().getHeader(HttpHeaders.AUTHORIZATION);
+    }
+
+    public String getClientAddress() {
+        String forwardedAddress = isForwarded() ? getRequest().getHeader(CLIENT_ADDRESS_HEADER) : null;
+        return forwardedAddress != null
+                ? forwardedAddress
+                : getRequest().remoteAddress().hostAddress();
+    }
+
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(routing.pathParam(name), name);
+    }
+
+    public Parameters parseQueryParameters() {
+        return Parameters.parseForm(Objects.requireNonNullElse(getRequest().query(), ""));
+    }
+
+    /** Decodes the body in the charset of its Content-Type, without a byte order mark. */
+    public String decodeText() {
+        Charset charset = HttpUtil.getCharset(getRequest().getHeader(HttpHeaders.CONTENT_TYPE), StandardCharsets.UTF_8);
+        try {
+            String text = charset.newDecoder()
+                    .decode(ByteBuffer.wrap(body.getBytes()))
+                    .toString();
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+        } catch (CharacterCodingException exception) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the request body is not valid " + charset + "; name its charset in Content-Type",
+                    exception);
+        }
+    }
+
+    /** Decodes the body as JSON whatever its media type, so that {@code curl -d} works. */
+    public <T> T decodeJson(Class<T> type) {
+        return JsonBodies.decodeObject(decodeText(), type);
+    }
+
+    public Future<Void> sendJson(Object value) {
+        return getResponse()
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .end(JsonBodies.encodeLine(value));
+    }
+
+    /** Returns a future that completes like {@code stage}, but on this call's event loop. */
+    public <T> Future<T> adaptFuture(CompletionStage<T> stage) {
+        return Future.fromCompletionStage(stage, context);
+    }
+
+    /** Runs {@code listener} once the response has ended or the client has disconnected. */
+    public void addCloseListener(Runnable listener) {
+        if (isClosed()) {
+            listener.run();
+        } else {
+            routing.addEndHandler(result -> listener.run());
+        }
+    }
+
+    /** Returns whether the client is still waiting for the response to begin. */
+    public boolean isUnanswered() {
+        return !isClosed() && !getResponse().headWritten();
+    }
+
+    boolean isClosed() {
+        return getResponse().closed() || getResponse().ended();
+    }
+
+    /** Repeats {@code attempt} while it fails with {@code unavailable}, until {@code timeout} after the request's arrival. */
+    public Future<?> retryWhileUnavailable(Duration timeout, Supplier<Future<?>> attempt) {
+        return Future.succeededFuture()
+                .compose(unused -> attempt.get().mapEmpty())
+                .recover(failure -> {
+                    // The node that forwarded a call retries it, because the query may have moved by then.
+                    if (!Failures.hasCode(failure, ErrorCode.UNAVAILABLE)
+                            || isForwarded()
+                            || !isUnanswered()
+                            || System.nanoTime() - receivedAtNanos > timeout.toNanos()) {
+                        return Future.failedFuture(failure);
+                    }
+                    return context.owner()
+                            .timer(RETRY_INTERVAL_MILLIS)
+                            .compose(unused ->
+                                    retryWhileUnavailable(timeout, attempt).mapEmpty());
+                });
+    }
+
+    private Future<Void> receiveBody() {
+        Promise<Void> received = Promise.promise();
+        getRequest()
+                .handler(chunk -> {
+                    if (body.length() + chunk.length() > MAX_BODY_BYTES) {
+                        received.tryFail(new LtqException(
+                                ErrorCode.REQUEST_TOO_LARGE,
+                                "the request body exceeds the limit of " + MAX_BODY_BYTES + " bytes"));
+                    } else {
+                        body.appendBuffer(chunk);
+                    }
+                })
+                .exceptionHandler(failure -> received.tryFail(
+                        new LtqException(ErrorCode.INVALID_REQUEST, "the request body is incomplete", failure)))
+                .endHandler(unused -> received.tryComplete())
+                .resume();
+        return received.future();
+    }
+}

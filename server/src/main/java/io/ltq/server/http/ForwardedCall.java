@@ -1,0 +1,110 @@
+package io.ltq.server.http;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpServerResponse;
+import java.time.Duration;
+
+/**
+ * One attempt to relay a call to another node. A paused or partitioned node closes no connection, so a periodic check
+ * ends the attempt when the node leaves the cluster or its stream stalls. Confined to the call's event loop.
+ */
+final class ForwardedCall {
+    private static final long CHECK_INTERVAL_MILLIS = 100;
+
+    /** Several heartbeat intervals of an event stream. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    private final ApiCall call;
+    private final Member member;
+    private final Membership membership;
+    private final Promise<Void> completion = Promise.promise();
+    private long readDeadlineNanos;
+    private boolean paused;
+
+    ForwardedCall(ApiCall call, Member member, Membership membership, Duration headerTimeout) {
+        this.call = call;
+        this.member = member;
+        this.membership = membership;
+        readDeadlineNanos = System.nanoTime() + headerTimeout.toNanos();
+    }
+
+    Future<Void> relayResponse(Future<HttpClientRequest> connecting) {
+        Vertx vertx = call.getContext().owner();
+        long timerId = vertx.setPeriodic(CHECK_INTERVAL_MILLIS, unused -> checkLiveness());
+        call.addCloseListener(() -> failAttempt("was still responding when the client disconnected"));
+        connecting.onFailure(failure -> failAttempt("cannot be reached")).onSuccess(request -> {
+            request.exceptionHandler(failure -> failAttempt("closed the connection"));
+            completion.future().onFailure(failure -> request.reset());
+            if (!completion.future().isComplete()) {
+                request.send(call.getBody())
+                        .onSuccess(this::relayBody)
+                        .onFailure(failure -> failAttempt("closed the connection"));
+            }
+        });
+        return completion.future().andThen(result -> vertx.cancelTimer(timerId));
+    }
+
+    private void relayBody(HttpClientResponse upstream) {
+        upstream.exceptionHandler(failure -> failAttempt("closed the connection"));
+        if (upstream.statusCode() == ErrorCode.UNAVAILABLE.getHttpStatus()
+                || upstream.statusCode() == ErrorCode.BUSY.getHttpStatus()) {
+            // Reading the response to its end keeps the connection reusable.
+            upstream.endHandler(unused -> failAttempt("cannot serve the call now"));
+            return;
+        }
+        if (completion.future().isComplete()) {
+            return;
+        }
+        HttpServerResponse response = call.getResponse().setStatusCode(upstream.statusCode());
+        for (String name : upstream.headers().names()) {
+            response.putHeader(name, upstream.headers().getAll(name));
+        }
+        extendReadDeadline();
+        response.drainHandler(unused -> {
+            paused = false;
+            extendReadDeadline();
+            upstream.resume();
+        });
+        upstream.handler(chunk -> {
+            extendReadDeadline();
+            response.write(chunk);
+            if (response.writeQueueFull()) {
+                paused = true;
+                upstream.pause();
+            }
+        });
+        upstream.endHandler(unused -> {
+            if (completion.tryComplete()) {
+                response.end();
+            }
+        });
+    }
+
+    private void extendReadDeadline() {
+        readDeadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    }
+
+    private void checkLiveness() {
+        long overdueNanos = System.nanoTime() - readDeadlineNanos;
+        if (!membership.getMembers().contains(member)) {
+            failAttempt("has left the cluster");
+        } else if (overdueNanos > (paused ? ResponsePump.WRITE_TIMEOUT.toNanos() : 0)) {
+            failAttempt("does not respond");
+        }
+    }
+
+    private void failAttempt(String reason) {
+        if (!completion.future().isComplete()) {
+            completion.tryFail(new LtqException(
+                    ErrorCode.UNAVAILABLE, "node " + member.nodeId() + " " + reason + "; retry on any node"));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.ltq.server.http;
+
+import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpResponseExpectation;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards calls to the forward port of other nodes, which verify the caller's token again. Thread-safe. */
+public final class Forwarder {
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    private static final int FETCH_TIMEOUT_MILLIS = 2000;
+
+    /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
+    private static final int MAX_CONNECTIONS_PER_NODE = 4096;
+
+    private static final int KEEP_ALIVE_SECONDS = 15;
+    private static final List<String> REQUEST_HEADERS =
+            List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID");
+
+    private final HttpClient client;
+    private final Membership membership;
+
+    public Forwarder(Vertx vertx, Membership membership, @Nullable ClusterCertificates certificates) {
+        this.membership = membership;
+        HttpClientOptions options = new HttpClientOptions()
+                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+                .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
+                .setMaxChunkSize(ResponsePump.CHUNK_BYTES);
+        if (certificates != null) {
+            TlsOptions.enableMutualTls(options.setVerifyHost(false), certificates);
+        }
+        client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS_PER_NODE));
+    }
+
+    /**
+     * Relays the response of {@code member} to the client. The future fails with {@code unavailable} if the member
+     * refuses, cannot be reached, leaves the cluster or sends no response header within {@code headerTimeout}.
+     */
+    public Future<Void> forwardCall(ApiCall call, Member member, Duration headerTimeout) {
+        RequestOptions options = createRequestOptions(call, member)
+                .setMethod(call.getRequest().method())
+                .setURI(call.getRequest().uri());
+        return new ForwardedCall(call, member, membership, headerTimeout).relayResponse(client.request(options));
+    }
+
+    /** Returns the body of a GET of {@code path} from {@code member}, on behalf of the sender of {@code call}. */
+    public Future<Buffer> fetchBody(ApiCall call, Member member, String path) {
+        return client.request(createRequestOptions(call, member).setURI(path).setIdleTimeout(FETCH_TIMEOUT_MILLIS))
+                .compose(request ->
+                        request.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
+                .timeout(FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static RequestOptions createRequestOptions(ApiCall call, Member member) {
+        RequestOptions options = new RequestOptions().setHost(member.host()).setPort(member.forwardPort());
+        for (String name : REQUEST_HEADERS) {
+            call.getRequest().headers().getAll(name).forEach(value -> options.addHeader(name, value));
+        }
+        return options.addHeader(ApiCall.CLIENT_ADDRESS_HEADER, call.getClientAddress());
+    }
+}

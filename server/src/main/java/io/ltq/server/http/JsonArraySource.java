@@ -1,0 +1,41 @@
+package io.ltq.server.http;
+
+import io.vertx.core.buffer.Buffer;
+import java.util.Iterator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Streams a JSON object whose last field is an array of any length. */
+public final class JsonArraySource<T> implements ResponsePump.Source {
+    private static final String SUFFIX = "]}";
+
+    private final Iterator<T> elements;
+    private final Predicate<T> filter;
+    private byte @Nullable [] pendingEnvelope;
+    private String separator = "\n";
+
+    /** Takes the object as {@code envelope}, with an empty array as its last field. */
+    public JsonArraySource(Object envelope, Iterator<T> elements, Predicate<T> filter) {
+        this.elements = elements;
+        this.filter = filter;
+        pendingEnvelope = JsonBodies.encodeValue(envelope);
+    }
+
+    @Override
+    public ResponsePump.Availability appendNextPart(Buffer chunk) {
+        if (pendingEnvelope != null) {
+            chunk.appendBytes(pendingEnvelope, 0, pendingEnvelope.length - SUFFIX.length());
+            pendingEnvelope = null;
+        }
+        if (!elements.hasNext()) {
+            chunk.appendString(SUFFIX + "\n");
+            return ResponsePump.Availability.ENDED;
+        }
+        T element = elements.next();
+        if (filter.test(element)) {
+            chunk.appendString(separator).appendBytes(JsonBodies.encodeValue(element));
+            separator = ",\n";
+        }
+        return ResponsePump.Availability.MORE_AVAILABLE;
+    }
+}

@@ -1,0 +1,53 @@
+package io.ltq.server.http;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.server.directory.Failures;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends errors as RFC 9457 problem details. */
+public final class Problems {
+    private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+
+    private record Problem(String type, String title, int status, ErrorCode code, String detail) {}
+
+    private Problems() {}
+
+    /** Answers {@code request} with {@code failure}, or closes the connection if the response has begun. */
+    public static void sendProblem(HttpServerRequest request, Throwable failure) {
+        LtqException problem;
+        if (Failures.unwrapFailure(failure) instanceof LtqException expected) {
+            problem = expected;
+        } else {
+            LOG.error("Request failed: method={} path={}", request.method(), request.path(), failure);
+            problem = new LtqException(
+                    ErrorCode.INTERNAL_ERROR, "the request failed unexpectedly; the node's log has the cause");
+        }
+        HttpServerResponse response = request.response();
+        if (response.headWritten() || response.closed()) {
+            response.reset();
+            return;
+        }
+        ErrorCode code = problem.getCode();
+        if (code == ErrorCode.BUSY || code == ErrorCode.UNAVAILABLE) {
+            response.putHeader("Retry-After", "1");
+        } else if (code == ErrorCode.INVALID_TOKEN) {
+            response.putHeader(
+                    "WWW-Authenticate",
+                    request.headers().contains(HttpHeaders.AUTHORIZATION)
+                            ? "Bearer error=\"invalid_token\""
+                            : "Bearer");
+        }
+        int status = code.getHttpStatus();
+        Problem body = new Problem(
+                "about:blank", HttpResponseStatus.valueOf(status).reasonPhrase(), status, code, problem.getDetail());
+        response.setStatusCode(status)
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/problem+json")
+                .end(JsonBodies.encodeLine(body));
+    }
+}

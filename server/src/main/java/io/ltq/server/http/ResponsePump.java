@@ -1,0 +1,107 @@
+package io.ltq.server.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Pulls a response body from a {@link Source} as fast as the client reads it, one chunk per event loop task, so that
+ * neither a large body nor a slow client holds memory or the loop. Confined to the call's event loop, except for
+ * {@link #requestWrite}.
+ */
+public final class ResponsePump {
+    static final int CHUNK_BYTES = 32 << 10;
+
+    /** A client that reads nothing for this long is disconnected, because its response keeps a query in memory. */
+    static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+
+    /** What a {@link Source} has left after a call. */
+    public enum Availability {
+        MORE_AVAILABLE,
+        /** Nothing until {@link #requestWrite} is called. */
+        NONE_AVAILABLE,
+        ENDED
+    }
+
+    /** Produces a body in small parts, such as one event. */
+    @FunctionalInterface
+    public interface Source {
+        Availability appendNextPart(Buffer chunk);
+    }
+
+    private final ApiCall call;
+    private final Source source;
+    private final Promise<Void> completion = Promise.promise();
+    private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private boolean awaitingDrain;
+
+    public ResponsePump(ApiCall call, Source source) {
+        this.call = call;
+        this.source = source;
+    }
+
+    /** Sends the body. The future completes when it has ended or the client has disconnected. */
+    public Future<Void> sendBody(String contentType) {
+        call.addCloseListener(completion::tryComplete);
+        call.getResponse().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+        writeChunk();
+        return completion.future();
+    }
+
+    /** Signals, from any thread, that the source may have more. */
+    public void requestWrite() {
+        if (writeScheduled.compareAndSet(false, true)) {
+            call.getContext().runOnContext(unused -> {
+                writeScheduled.set(false);
+                try {
+                    writeChunk();
+                } catch (RuntimeException exception) {
+                    completion.tryFail(exception);
+                }
+            });
+        }
+    }
+
+    private void writeChunk() {
+        if (awaitingDrain || call.isClosed()) {
+            return;
+        }
+        HttpServerResponse response = call.getResponse();
+        if (response.writeQueueFull()) {
+            awaitDrain();
+            return;
+        }
+        Buffer chunk = Buffer.buffer();
+        Availability availability;
+        do {
+            availability = source.appendNextPart(chunk);
+        } while (availability == Availability.MORE_AVAILABLE && chunk.length() < CHUNK_BYTES);
+        if (availability == Availability.ENDED) {
+            response.end(chunk);
+        } else if (chunk.length() > 0) {
+            response.write(chunk);
+        }
+        if (availability == Availability.MORE_AVAILABLE) {
+            // A task that schedules itself runs before the loop polls its sockets again; a timer does not.
+            call.getContext().owner().timer(1, TimeUnit.NANOSECONDS).onSuccess(unused -> requestWrite());
+        }
+    }
+
+    private void awaitDrain() {
+        awaitingDrain = true;
+        Vertx vertx = call.getContext().owner();
+        long timerId = vertx.setTimer(
+                WRITE_TIMEOUT.toMillis(), unused -> call.getResponse().reset());
+        call.getResponse().drainHandler(unused -> {
+            vertx.cancelTimer(timerId);
+            awaitingDrain = false;
+            requestWrite();
+        });
+    }
+}

@@ -1,0 +1,156 @@
+package io.ltq.server.queries;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryRequest;
+import io.ltq.cluster.Member;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.QueryDirectory;
+import io.ltq.server.directory.QueryIntent;
+import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.Forwarder;
+import io.ltq.server.http.Parameters;
+import io.ltq.server.http.ResponsePump;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code /v1/queries}. Thread-safe; each call stays on its event loop. */
+public final class QueryEndpoints {
+    /** How long a call waits for a failed node's removal and the takeover, rather than send the client a 503. */
+    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int DEFAULT_PAGE_SIZE = 20;
+
+    /** The body of a resume. */
+    record ResumeRequest(@Nullable PodCredential podCredential) {}
+
+    private final Authenticator authenticator;
+    private final QuerySubmitter submitter;
+    private final QueryDirectory directory;
+    private final Forwarder forwarder;
+
+    public QueryEndpoints(
+            Authenticator authenticator, QuerySubmitter submitter, QueryDirectory directory, Forwarder forwarder) {
+        this.authenticator = authenticator;
+        this.submitter = submitter;
+        this.directory = directory;
+        this.forwarder = forwarder;
+    }
+
+    public static String formatQueryPath(QueryHandle query) {
+        return "/v1/queries/" + query.getAccepted().id();
+    }
+
+    public void addRoutes(Router router) {
+        router.post("/v1/queries").handler(ApiCall.createHandler(this::submitQuery));
+        router.get("/v1/queries/:id").handler(ApiCall.createHandler(this::sendStatus));
+        router.delete("/v1/queries/:id").handler(ApiCall.createHandler(this::cancelQuery));
+        router.get("/v1/queries/:id/results").method(HttpMethod.POST).handler(ApiCall.createHandler(this::resumeQuery));
+        router.get("/v1/queries/:id/manifest").handler(ApiCall.createHandler(this::sendManifest));
+        router.get("/v1/queries/:id/rows").handler(ApiCall.createHandler(this::sendRowPage));
+    }
+
+    private Future<?> submitQuery(ApiCall call) {
+        return authenticateUser(call)
+                .compose(identity -> submitter.submitQuery(
+                        call, identity, call.decodeJson(QueryRequest.class), TAKEOVER_TIMEOUT, query -> {
+                            call.getResponse()
+                                    .setStatusCode(201)
+                                    .putHeader(HttpHeaders.LOCATION, formatQueryPath(query));
+                            return EventSource.streamEvents(call, query, 0);
+                        }));
+    }
+
+    private Future<?> resumeQuery(ApiCall call) {
+        int offset = parseOffset(call);
+        PodCredential credential = call.getBody().length() == 0
+                ? null
+                : call.decodeJson(ResumeRequest.class).podCredential();
+        return serveQuery(
+                call,
+                new QueryIntent.Resume(credential),
+                local -> EventSource.streamEvents(call, local.query(), offset));
+    }
+
+    /** The header wins, because a browser reconnects to the same URL. */
+    private static int parseOffset(ApiCall call) {
+        String lastEventId = call.getRequest().getHeader("Last-Event-ID");
+        return lastEventId == null || lastEventId.isEmpty()
+                ? call.parseQueryParameters().getNonNegativeInt("offset", 0)
+                : Math.min(Parameters.parseNonNegativeInt("Last-Event-ID", lastEventId), Integer.MAX_VALUE - 1) + 1;
+    }
+
+    private Future<?> sendStatus(ApiCall call) {
+        return serveQuery(call, new QueryIntent.Read(), local -> call.sendJson(QueryViews.createStatus(local)));
+    }
+
+    private Future<?> cancelQuery(ApiCall call) {
+        return serveQuery(call, new QueryIntent.Cancel(), local -> {
+            local.query().cancelQuery();
+            return call.adaptFuture(local.query().getStopFuture())
+                    .timeout(TAKEOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .transform(result -> {
+                        if (local.query().getTerminalEvent() == null) {
+                            throw new LtqException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "the cancellation is not yet in the query log; retry on any node");
+                        }
+                        return call.sendJson(QueryViews.createStatus(local));
+                    });
+        });
+    }
+
+    private Future<?> sendManifest(ApiCall call) {
+        Predicate<ManifestEntry> filter = QueryViews.parseManifestFilter(call.parseQueryParameters());
+        return serveJson(call, query -> QueryViews.createManifestSource(query, filter));
+    }
+
+    private Future<?> sendRowPage(ApiCall call) {
+        Parameters parameters = call.parseQueryParameters();
+        int start = parameters.getNonNegativeInt("start", 0);
+        int limit = parameters.getNonNegativeInt("limit", DEFAULT_PAGE_SIZE);
+        return serveJson(call, query -> QueryViews.createRowPageSource(query, start, limit));
+    }
+
+    private Future<?> serveJson(ApiCall call, Function<QueryHandle, ResponsePump.Source> view) {
+        return serveQuery(
+                call,
+                new QueryIntent.Read(),
+                local -> new ResponsePump(call, view.apply(local.query())).sendBody("application/json"));
+    }
+
+    private Future<?> serveQuery(
+            ApiCall call, QueryIntent intent, Function<QueryLocation.Local, Future<Void>> responder) {
+        return authenticateUser(call)
+                .compose(identity -> call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> {
+                    Future<QueryLocation> lookup =
+                            call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), identity, intent));
+                    return lookup.compose(location -> location instanceof QueryLocation.Remote remote
+                            ? forwardCall(call, remote.member())
+                            : responder.apply((QueryLocation.Local) location));
+                }));
+    }
+
+    private Future<Void> forwardCall(ApiCall call, Member writer) {
+        if (call.isForwarded()) {
+            throw new LtqException(ErrorCode.UNAVAILABLE, "the query has moved to node " + writer.nodeId());
+        }
+        return forwarder.forwardCall(call, writer, TAKEOVER_TIMEOUT);
+    }
+
+    private Future<Identity> authenticateUser(ApiCall call) {
+        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()));
+    }
+}

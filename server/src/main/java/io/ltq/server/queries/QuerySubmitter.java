@@ -1,0 +1,73 @@
+package io.ltq.server.queries;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.cluster.Member;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.QueryLauncher;
+import io.ltq.server.directory.Readiness;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.Forwarder;
+import io.vertx.core.Future;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs a new query on a much less loaded node, else on this one if it has room, else answers {@code busy}. Thread-safe. */
+public final class QuerySubmitter {
+    /** Covers a late lease renewal or the replacement of a ledger. */
+    private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Readiness readiness;
+    private final AdmissionController admission;
+    private final QueryLauncher launcher;
+    private final Forwarder forwarder;
+
+    public QuerySubmitter(
+            Readiness readiness, AdmissionController admission, QueryLauncher launcher, Forwarder forwarder) {
+        this.readiness = readiness;
+        this.admission = admission;
+        this.launcher = launcher;
+        this.forwarder = forwarder;
+    }
+
+    /**
+     * Submits {@code request}, which {@code call} carries.
+     *
+     * @param headerTimeout how long another node may take to begin its response
+     * @param responder sends the response if the query runs here
+     */
+    public Future<?> submitQuery(
+            ApiCall call,
+            Identity identity,
+            QueryRequest request,
+            Duration headerTimeout,
+            Function<QueryHandle, Future<Void>> responder) {
+        Supplier<Future<?>> localSubmission = () -> call.retryWhileUnavailable(
+                readiness.isDraining() ? Duration.ZERO : READINESS_TIMEOUT,
+                () -> startQuery(call, identity, request).compose(responder));
+        Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer();
+        if (peer == null) {
+            return localSubmission.get();
+        }
+        return forwarder
+                .forwardCall(call, peer, headerTimeout)
+                .recover(failure ->
+                        call.isUnanswered() ? localSubmission.get().mapEmpty() : Future.failedFuture(failure));
+    }
+
+    private Future<QueryHandle> startQuery(ApiCall call, Identity identity, QueryRequest request) {
+        readiness.requireReady();
+        String client = Objects.requireNonNullElseGet(identity.user(), call::getClientAddress);
+        AdmissionController.Permit permit = admission.tryAdmitQuery(client, request);
+        if (permit == null) {
+            throw new LtqException(
+                    ErrorCode.BUSY, "the cluster has no capacity for another query of this user now; retry later");
+        }
+        return call.adaptFuture(launcher.startQuery(request, identity, permit));
+    }
+}

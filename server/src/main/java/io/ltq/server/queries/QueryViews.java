@@ -1,0 +1,113 @@
+package io.ltq.server.queries;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.Manifest;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryStatus;
+import io.ltq.api.RdfTerm;
+import io.ltq.api.RowPage;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.http.JsonArraySource;
+import io.ltq.server.http.Parameters;
+import io.ltq.server.http.ResponsePump;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Derives a query's status, manifest and row pages from its handle. */
+public final class QueryViews {
+    private QueryViews() {}
+
+    /** Returns the {@code end} event, or throws {@code not_finished} or the error with which the query failed. */
+    public static QueryEvent.End requireEnd(QueryHandle query) {
+        QueryEvent terminalEvent = query.getTerminalEvent();
+        if (terminalEvent instanceof QueryEvent.End end) {
+            return end;
+        }
+        if (terminalEvent instanceof QueryEvent.Failure failure) {
+            throw new LtqException(failure.code(), failure.detail());
+        }
+        throw new LtqException(
+                ErrorCode.NOT_FINISHED,
+                query.isAbandoned()
+                        ? "the query was interrupted; request its results to resume it"
+                        : "the query is still running");
+    }
+
+    /** Decodes, lazily, at most {@code limit} rows of an ended query from index {@code start} of the final order. */
+    public static Stream<Map<String, RdfTerm>> streamRows(QueryHandle query, int start, int limit) {
+        int[] offsets = query.getOffsetsInFinalOrder();
+        int startIndex = Math.min(start, offsets.length);
+        int endIndex = startIndex + Math.min(limit, offsets.length - startIndex);
+        return Arrays.stream(offsets, startIndex, endIndex)
+                .mapToObj(offset -> query.getRow(offset).bindings());
+    }
+
+    static QueryStatus createStatus(QueryLocation.Local local) {
+        QueryHandle query = local.query();
+        QueryEvent terminalEvent = query.getTerminalEvent();
+        Completeness label = terminalEvent instanceof QueryEvent.End end ? end.status() : null;
+        QueryStatus.State state;
+        if (terminalEvent == null) {
+            state = query.isAbandoned() ? QueryStatus.State.INTERRUPTED : QueryStatus.State.RUNNING;
+        } else {
+            state = label == null ? QueryStatus.State.FAILED : QueryStatus.State.ENDED;
+        }
+        QueryEvent.Progress progress = query.getProgress();
+        return new QueryStatus(
+                query.getAccepted().id(),
+                state,
+                local.nodeId(),
+                label,
+                query.getRowCount(),
+                progress.documentsRead(),
+                progress.documentsPending(),
+                query.getExplanation());
+    }
+
+    static Predicate<ManifestEntry> parseManifestFilter(Parameters parameters) {
+        String urlPrefix = Objects.requireNonNullElse(parameters.findValue("urlPrefix"), "");
+        List<String> outcomeLists = parameters.findValues("outcome");
+        List<Outcome> outcomes = outcomeLists == null
+                ? List.of(Outcome.values())
+                : outcomeLists.stream()
+                        .flatMap(list -> Arrays.stream(list.split(",", -1)))
+                        .map(name -> Parameters.parseConstant("outcome", name, Outcome.values()))
+                        .toList();
+        return entry -> outcomes.contains(entry.outcome()) && entry.url().startsWith(urlPrefix);
+    }
+
+    static ResponsePump.Source createManifestSource(QueryHandle query, Predicate<ManifestEntry> filter) {
+        QueryEvent.End end = requireEnd(query);
+        QueryEvent.Accepted accepted = query.getAccepted();
+        Manifest envelope = new Manifest(
+                accepted.id(),
+                end.status(),
+                end.rowCount(),
+                query.getRequest().query(),
+                accepted.seeds(),
+                accepted.reachability(),
+                List.of());
+        return new JsonArraySource<>(envelope, query.iterateManifest(), filter);
+    }
+
+    static ResponsePump.Source createRowPageSource(QueryHandle query, int start, int limit) {
+        QueryEvent.End end = requireEnd(query);
+        RowPage envelope = new RowPage(
+                query.getAccepted().id(),
+                end.status(),
+                query.getAccepted().variables(),
+                end.rowCount(),
+                start,
+                List.of());
+        return new JsonArraySource<>(envelope, streamRows(query, start, limit).iterator(), row -> true);
+    }
+}

@@ -1,0 +1,71 @@
+package io.ltq.server.sparql;
+
+import io.ltq.api.QueryEvent;
+import io.ltq.api.RdfTerm;
+import io.ltq.engine.rdf.TermEncoding;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFDataMgr;
+import org.apache.jena.riot.system.StreamRDF;
+import org.apache.jena.riot.system.StreamRDFWriter;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.engine.binding.BindingBuilder;
+import org.apache.jena.sparql.exec.RowSetStream;
+import org.apache.jena.sparql.graph.GraphFactory;
+import org.apache.jena.sparql.resultset.ResultsWriter;
+
+/** Serializes the rows of a query with Jena's writers. */
+public final class ResultWriter {
+    private ResultWriter() {}
+
+    /** Writes {@code rows} in {@code language}: a result set format for SELECT and ASK, else an RDF format. */
+    public static void writeResults(
+            QueryEvent.Accepted accepted, Stream<Map<String, RdfTerm>> rows, Lang language, OutputStream output) {
+        switch (accepted.form()) {
+            case ASK ->
+                ResultsWriter.create()
+                        .lang(language)
+                        .build()
+                        .write(output, rows.findAny().isPresent());
+            case SELECT ->
+                ResultsWriter.create()
+                        .lang(language)
+                        .build()
+                        .write(
+                                output,
+                                RowSetStream.create(
+                                        Var.varList(accepted.variables()),
+                                        rows.map(ResultWriter::toBinding).iterator()));
+            case CONSTRUCT, DESCRIBE -> writeGraph(rows.map(ResultWriter::toTriple), language, output);
+        }
+    }
+
+    private static void writeGraph(Stream<Triple> triples, Lang language, OutputStream output) {
+        if (StreamRDFWriter.registered(language)) {
+            StreamRDF writer = StreamRDFWriter.getWriterStream(output, language);
+            writer.start();
+            triples.forEach(writer::triple);
+            writer.finish();
+        } else {
+            Graph graph = GraphFactory.createDefaultGraph();
+            triples.forEach(graph::add);
+            RDFDataMgr.write(output, graph, language);
+        }
+    }
+
+    private static Binding toBinding(Map<String, RdfTerm> row) {
+        BindingBuilder builder = Binding.builder();
+        row.forEach((variable, term) -> builder.add(Var.alloc(variable), TermEncoding.toNode(term)));
+        return builder.build();
+    }
+
+    private static Triple toTriple(Map<String, RdfTerm> row) {
+        Binding binding = toBinding(row);
+        return Triple.create(binding.get("subject"), binding.get("predicate"), binding.get("object"));
+    }
+}

@@ -1,0 +1,99 @@
+package io.ltq.server.sparql;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.ResponseOutputStream;
+import io.ltq.server.queries.QueryEndpoints;
+import io.ltq.server.queries.QuerySubmitter;
+import io.ltq.server.queries.QueryViews;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.WorkerExecutor;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.Router;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.apache.jena.sys.JenaSystem;
+
+/**
+ * Serves {@code /sparql}. The response begins only when the query has ended, because its headers carry the label and
+ * its rows are in final order. Thread-safe.
+ */
+public final class SparqlEndpoint {
+    public static final String STATUS_HEADER = "Ltq-Status";
+    public static final String QUERY_ID_HEADER = "Ltq-Query-Id";
+
+    /** A writer blocks only while a client is slow to read a result that exceeds the socket's buffers. */
+    private static final int MAX_WRITER_THREADS = 64;
+
+    /** How far a fault may extend the deadline of a query that another node runs for this one. */
+    private static final Duration MAX_FAULT_DELAY = Duration.ofMinutes(2);
+
+    private final Authenticator authenticator;
+    private final QuerySubmitter submitter;
+    private final WorkerExecutor writers;
+
+    public SparqlEndpoint(Vertx vertx, Authenticator authenticator, QuerySubmitter submitter) {
+        JenaSystem.init();
+        this.authenticator = authenticator;
+        this.submitter = submitter;
+        writers = vertx.createSharedWorkerExecutor("ltq-sparql-writer", MAX_WRITER_THREADS, 1, TimeUnit.HOURS);
+    }
+
+    public void addRoutes(Router router) {
+        router.get("/sparql").method(HttpMethod.POST).handler(ApiCall.createHandler(this::runQuery));
+    }
+
+    private Future<?> runQuery(ApiCall call) {
+        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
+                .compose(identity -> {
+                    QueryRequest request = ProtocolRequests.parseRequest(call);
+                    return submitter.submitQuery(
+                            call,
+                            identity,
+                            request,
+                            MAX_FAULT_DELAY.plusMillis(request.timeoutMs()),
+                            query -> awaitResults(call, query));
+                });
+    }
+
+    private Future<Void> awaitResults(ApiCall call, QueryHandle query) {
+        // The client does not know the id yet, so nobody could read the results after a disconnect or an error.
+        call.addCloseListener(query::cancelQuery);
+        ResultFormat format = ResultFormat.negotiateFormat(
+                call.getRequest(), query.getAccepted().form());
+        return call.adaptFuture(query.getStopFuture())
+                .compose(unused -> sendResults(call.getResponse(), query, format));
+    }
+
+    private Future<Void> sendResults(HttpServerResponse response, QueryHandle query, ResultFormat format) {
+        if (query.isAbandoned()) {
+            throw new LtqException(ErrorCode.UNAVAILABLE, "the query was interrupted; send it again, to any node");
+        }
+        response.putHeader(QUERY_ID_HEADER, query.getAccepted().id());
+        response.putHeader(STATUS_HEADER, QueryViews.requireEnd(query).status().getWireName())
+                .putHeader(
+                        "Link",
+                        "<" + QueryEndpoints.formatQueryPath(query)
+                                + "/manifest>; rel=\"describedby\"; type=\"application/json\"")
+                .putHeader(HttpHeaders.CONTENT_TYPE, format.getContentType());
+        ResponseOutputStream output = new ResponseOutputStream(response);
+        return writers.executeBlocking(
+                        () -> {
+                            ResultWriter.writeResults(
+                                    query.getAccepted(),
+                                    QueryViews.streamRows(query, 0, Integer.MAX_VALUE),
+                                    format.getLanguage(),
+                                    output);
+                            return output.getLastChunk();
+                        },
+                        false)
+                .compose(response::end);
+    }
+}

@@ -1,0 +1,54 @@
+package io.ltq.server;
+
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.ltq.fetch.FetchPolicy;
+import java.util.List;
+
+/** A member list that the test changes. */
+final class FakeMembership implements Membership {
+    volatile boolean leaseHeld = true;
+    private final Member self;
+    private final List<Member> members;
+
+    FakeMembership(Member self, List<Member> members) {
+        this.self = self;
+        this.members = members;
+    }
+
+    @Override
+    public Member getSelf() {
+        return self;
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return members;
+    }
+
+    @Override
+    public boolean hasLease() {
+        return leaseHeld;
+    }
+
+    @Override
+    public Member getOwner(int shard) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FetchPolicy getPolicy() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int getPermitCount(int shard, long nowNanos) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void reportUnreachable(Member member) {}
+
+    @Override
+    public void addListener(Runnable listener) {}
+}

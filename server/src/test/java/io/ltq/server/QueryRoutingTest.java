@@ -1,0 +1,241 @@
+package io.ltq.server;
+
+import static io.ltq.server.ApiClient.selectValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.PodCredential;
+import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.Member;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.server.ApiClient.OpenStream;
+import io.ltq.server.ApiClient.Reply;
+import io.ltq.server.TestCluster.TestNode;
+import io.ltq.server.admission.LoadReport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forwarding, takeover and retention between two nodes. */
+class QueryRoutingTest {
+    @AutoClose
+    private final TestCluster cluster = new TestCluster();
+
+    private final TestNode executor = cluster.startNode();
+    private final TestNode peer = cluster.startNode();
+
+    @Test
+    void forwardsCallsToTheLiveExecutor() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        assertThat(peer.client().get(stream.path()).getJson().path("node").asText())
+                .isEqualTo(executor.member().nodeId());
+        cluster.pods.releaseHeldDocument();
+        assertLastRowAndEnd(peer.client().get(stream.path() + "/results?offset=3"));
+        assertThat(cluster.getClaimCount(stream.getQueryId())).isZero();
+    }
+
+    @Test
+    void takesOverOnceForConcurrentResumes() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        TestNode thirdNode = cluster.startNode();
+        cluster.members.remove(executor.member());
+        List<CompletableFuture<Reply>> resumes = Stream.of(peer, thirdNode, peer, thirdNode)
+                .map(node -> resumeAsync(node, stream))
+                .toList();
+        await().until(() -> cluster.getClaimCount(stream.getQueryId()) > 0);
+        cluster.pods.releaseHeldDocument();
+        resumes.forEach(resume -> assertLastRowAndEnd(resume.join()));
+        assertThat(cluster.getClaimCount(stream.getQueryId())).isEqualTo(1);
+        assertThat(stream.events())
+                .toIterable()
+                .as("the fenced executor's stream")
+                .allMatch(event -> event.path("type").asText().equals("progress"));
+    }
+
+    @Test
+    void holdsAResumeUntilAnUnresponsiveExecutorIsRemoved() throws IOException {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Member paused = redirectForwardPort(socket);
+            CompletableFuture<Reply> resume = resumeAsync(peer, stream);
+            try (Socket connection = socket.accept()) {
+                assertThat(connection.getInputStream().read()).isEqualTo('G');
+                cluster.members.remove(paused);
+                await().until(() -> cluster.getClaimCount(stream.getQueryId()) > 0);
+                cluster.pods.releaseHeldDocument();
+                assertLastRowAndEnd(resume.join());
+            }
+        }
+    }
+
+    @Test
+    void closesAForwardedStreamThatStalls() throws IOException {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            redirectForwardPort(socket);
+            CompletableFuture<Reply> resume = resumeAsync(peer, stream);
+            try (Socket connection = socket.accept()) {
+                assertThat(connection.getInputStream().read()).isEqualTo('G');
+                connection
+                        .getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n"
+                                .getBytes(StandardCharsets.US_ASCII));
+                assertThatThrownBy(resume::join).hasCauseInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    @Test
+    void resumesAQueryThatItsLiveExecutorAbandoned() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        executor.service().abandonQueries("test");
+        assertThat(stream.events())
+                .toIterable()
+                .allMatch(event -> event.path("type").asText().equals("progress"));
+        cluster.pods.releaseHeldDocument();
+        assertLastRowAndEnd(peer.client().get(stream.path() + "/results?offset=3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hidesAQueryFromOtherUsers(boolean executorLost) {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        if (executorLost) {
+            cluster.members.remove(executor.member());
+        }
+        String expectedBody = peer.client().get("/v1/queries/unknown").body();
+        for (ApiClient stranger : List.of(
+                peer.client().withToken(cluster.issuer.mintToken("bob")),
+                peer.client().withToken(null))) {
+            for (String suffix : List.of("", "/results", "/manifest", "/rows")) {
+                assertThat(stranger.get(stream.path() + suffix).body()).isEqualTo(expectedBody);
+            }
+            assertThat(stranger.send("DELETE", stream.path(), "").body()).isEqualTo(expectedBody);
+        }
+        assertThat(cluster.getClaimCount(stream.getQueryId())).isZero();
+    }
+
+    @Test
+    void requiresThePodCredentialForATakeover() {
+        OpenStream stream = executor.client().startHeldQuery(new PodCredential.Bearer("first"));
+        cluster.members.remove(executor.member());
+        peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.INVALID_REQUEST, "podCredential");
+        cluster.pods.releaseHeldDocument();
+        assertLastRowAndEnd(peer.client()
+                .send(
+                        "POST",
+                        stream.path() + "/results?offset=3",
+                        "{\"podCredential\": {\"type\": \"bearer\", \"token\": \"second\"}}"));
+        assertThat(cluster.pods.contexts)
+                .last()
+                .extracting(FetchContext::credential)
+                .isEqualTo(new PodCredential.Bearer("second"));
+    }
+
+    @Test
+    void cancelsAnInterruptedQuery() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        cluster.members.remove(executor.member());
+        assertThat(peer.client().get(stream.path()).getJson().path("state").asText())
+                .isEqualTo("interrupted");
+        JsonNode status = peer.client().send("DELETE", stream.path(), "").getJson();
+        assertThat(status.path("status").asText()).isEqualTo("partial");
+        assertThat(status.path("rowCount").asInt()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesAnEndedQueryFromItsLogUntilRetentionEnds(boolean executorLost) {
+        Reply original = executor.client().runQuery(selectValues("3"));
+        String path = original.getHeader("Location");
+        if (executorLost) {
+            cluster.members.remove(executor.member());
+        }
+        await().until(executor.service()::isIdle);
+        cluster.clock.advanceTime(TestCluster.RETENTION.minusMinutes(1));
+        assertThat(peer.client().get(path + "/results").getEvents("row")).isEqualTo(original.getEvents("row"));
+        assertThat(cluster.getClaimCount(original.getJson().path("id").asText()))
+                .isZero();
+        cluster.clock.advanceTime(Duration.ofMinutes(1));
+        peer.client().get(path).assertProblem(ErrorCode.QUERY_NOT_FOUND, "retention");
+    }
+
+    @Test
+    void triesALessLoadedNodeBeforeBusyAndNeverRefusesAResume() {
+        OpenStream running = executor.client().startHeldQuery(null);
+        cluster.membersWithoutMemory.add(executor.member());
+        await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() != 201)
+                .assertProblem(ErrorCode.BUSY, "retry");
+        cluster.peerLoads.put(peer.member(), new LoadReport(0, 0));
+        String path = executor.client().runQuery(selectValues("1")).getHeader("Location");
+        assertThat(executor.client().get(path).getJson().path("node").asText())
+                .isEqualTo(peer.member().nodeId());
+        OpenStream interrupted = peer.client().startHeldQuery(null);
+        cluster.members.remove(peer.member());
+        CompletableFuture<Reply> resume = resumeAsync(executor, interrupted);
+        await().until(() -> cluster.getClaimCount(interrupted.getQueryId()) > 0);
+        cluster.pods.releaseHeldDocument();
+        assertLastRowAndEnd(resume.join());
+        running.awaitEvent("end");
+    }
+
+    @Test
+    void refusesNewQueriesButEndsRunningOnesWhileDraining() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        executor.readiness().startDraining();
+        executor.client().runQuery(selectValues("1")).assertProblem(ErrorCode.UNAVAILABLE, "shutting down");
+        cluster.pods.releaseHeldDocument();
+        assertThat(stream.awaitEvent("end").path("status").asText()).isEqualTo("complete");
+    }
+
+    @Test
+    void forwardsOverMutualTlsAndRefusesOtherCertificates(@TempDir Path directory) throws IOException {
+        ClusterCertificates certificates = ClusterCertificates.generate(directory.resolve("cluster"));
+        ClusterCertificates foreign = ClusterCertificates.generate(directory.resolve("foreign"));
+        Files.write(foreign.getAuthorityFile(), Files.readAllBytes(certificates.getAuthorityFile()));
+        String path = cluster.startNode(certificates)
+                .client()
+                .runQuery(selectValues("3"))
+                .getHeader("Location");
+        assertThat(cluster.startNode(certificates).client().get(path).status()).isEqualTo(200);
+        cluster.startNode(foreign).client().get(path).assertProblem(ErrorCode.UNAVAILABLE, "retry");
+    }
+
+    private Member redirectForwardPort(ServerSocket socket) {
+        Member member = executor.member();
+        Member replacement = new Member(
+                member.nodeId(), member.incarnation(), member.host(), 0, socket.getLocalPort(), member.url());
+        cluster.members.set(cluster.members.indexOf(member), replacement);
+        return replacement;
+    }
+
+    private static CompletableFuture<Reply> resumeAsync(TestNode node, OpenStream stream) {
+        return CompletableFuture.supplyAsync(
+                () -> node.client().get(stream.path() + "/results?offset=3"), task -> new Thread(task).start());
+    }
+
+    private static void assertLastRowAndEnd(Reply reply) {
+        assertThat(reply.getEvents("row"))
+                .as(reply.body())
+                .extracting(row -> row.path("offset") + ":"
+                        + row.at("/bindings/value/value").asText())
+                .containsExactly("3:0");
+        assertThat(reply.getEvents("end").get(0).path("status").asText()).isEqualTo("complete");
+    }
+}

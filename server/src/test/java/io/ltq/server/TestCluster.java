@@ -1,0 +1,96 @@
+package io.ltq.server;
+
+import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.LoadReport;
+import io.ltq.server.auth.AuthConfig;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.directory.ClusterAccess;
+import io.ltq.server.directory.LocalQueries;
+import io.ltq.server.directory.Readiness;
+import io.ltq.server.http.Forwarder;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
+final class TestCluster implements AutoCloseable {
+    static final Duration RETENTION = Duration.ofMinutes(5);
+    static final String CORS_ORIGIN = "https://app.example";
+
+    /** A started node, with a client that is signed in as alice. */
+    record TestNode(Member member, ApiClient client, QueryService service, Readiness readiness) {}
+
+    final FakePods pods = new FakePods();
+    final OffsetClock clock = new OffsetClock();
+    final List<Member> members = new CopyOnWriteArrayList<>();
+    final Map<Member, LoadReport> peerLoads = new ConcurrentHashMap<>();
+    final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
+    private final ResourceStack resources = new ResourceStack();
+    final FakeIssuer issuer = resources.addResource(new FakeIssuer());
+    private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
+
+    TestNode startNode() {
+        return startNode(null);
+    }
+
+    TestNode startNode(ClusterCertificates certificates) {
+        int port = TestPorts.reserveRange();
+        Member self = new Member("node-" + port, 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port);
+        Membership membership = new FakeMembership(self, members);
+        Readiness readiness = new Readiness(membership, () -> true);
+        ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
+        resources.<AutoCloseable>addResource(loop::shutdownNow);
+        QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, pods, TimeSource.SYSTEM, () -> loop, loop);
+        AdmissionController admission = resources.addResource(new AdmissionController(
+                List.<Executor>of(Runnable::run),
+                0.9,
+                () -> membersWithoutMemory.contains(self) ? 1 : 0,
+                () -> peerLoads));
+        MeterRegistry registry = new SimpleMeterRegistry();
+        ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self), readiness);
+        QueryService service = resources.addResource(
+                new QueryService(cluster, engine, admission, new LocalQueries(RETENTION, 0, clock), registry));
+        ApiServer server = resources.addResource(new ApiServer(
+                new ApiConfig(self.host(), port, self.forwardPort(), List.of(CORS_ORIGIN), null, certificates),
+                registry));
+        resources.<AutoCloseable>addResource(() -> service.abandonQueries("shutdown"));
+        Authenticator authenticator = new Authenticator(
+                new AuthConfig(List.of(issuer.getUrl()), List.of(), true, List.of(), null),
+                Runnable::run,
+                TimeSource.SYSTEM);
+        try {
+            server.listen(service.createRoutes(
+                    server.getVertx(), authenticator, new Forwarder(server.getVertx(), membership, certificates)));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        members.add(self);
+        return new TestNode(self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness);
+    }
+
+    int getClaimCount(String queryId) {
+        return logs.get(queryId).getWriter().generation();
+    }
+
+    @Override
+    public void close() {
+        pods.releaseHeldDocument();
+        resources.close();
+    }
+}

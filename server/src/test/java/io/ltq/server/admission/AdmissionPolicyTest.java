@@ -1,0 +1,98 @@
+package io.ltq.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.QueryRequest;
+import io.ltq.server.admission.SimulatedCluster.Client;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdmissionPolicyTest {
+    private final AdmissionPolicy policy = new AdmissionPolicy(2, 0.9);
+
+    @ParameterizedTest
+    @ValueSource(ints = {25, 50, 100})
+    void refusesAtMostOneInAThousandAtThreeQuartersOfCapacity(int microsPerDocument) {
+        Client client = new Client(null, 0.75);
+        new SimulatedCluster(6, microsPerDocument).runClients(600, client);
+        assertThat(client.getBusyShare()).isLessThanOrEqualTo(0.001);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25,2", "50,2", "50,10", "200,10"})
+    void acceptsTheTargetShareOfCapacityUnderOverload(int microsPerDocument, int load) {
+        SimulatedCluster cluster = new SimulatedCluster(3, microsPerDocument);
+        Client client = new Client(null, load);
+        cluster.runClients(300, client);
+        assertThat(client.getAcceptedLoad()).isBetween(0.85, 0.95);
+    }
+
+    @Test
+    void limitsASimultaneousBurstToAFewSecondsOfWork() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 50);
+        cluster.runClients(60);
+        Client client = new Client(null, 0);
+        IntStream.range(0, 500).forEach(index -> cluster.submitQuery(client));
+        assertThat(client.acceptedCount * SimulatedCluster.MEAN_DOCUMENT_COUNT / 80_000.0)
+                .isBetween(1.5, 3.0);
+    }
+
+    @Test
+    void givesAGreedyUserOnlyTheRemainingCapacity() {
+        Client greedy = new Client("greedy", 10);
+        Client others = new Client(null, 0.4);
+        new SimulatedCluster(3, 50).runClients(300, greedy, others);
+        assertThat(others.getBusyShare()).isLessThan(0.01);
+        assertThat(greedy.getAcceptedLoad()).isBetween(0.4, 0.6);
+    }
+
+    @Test
+    void acceptsAThousandSmallQueriesASecondWhileAColdJvmSaturatesTwoCores() {
+        Queue<AdmissionPolicy.Ticket> running = new ArrayDeque<>();
+        for (int millis = 0; millis < 30_000; millis++) {
+            AdmissionPolicy.Ticket ticket = tryAdmitQuery("anonymous");
+            assertThat(ticket).as("ticket at %d ms", millis).isNotNull();
+            running.add(ticket);
+            if (running.size() > 250) {
+                policy.recordProgress(running.element(), 3, 0);
+                policy.releaseTicket(running.remove(), true);
+            }
+            if (millis % 100 == 99) {
+                policy.recordSample(new LoadSample(0.1, millis < 5_000 ? 1 : 0.6, 0.01, 0.1));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.5,0", "0,0.95"})
+    void refusesOnLagOrMemoryUnlessNoQueryRuns(double lagSeconds, double memoryUtilization) {
+        policy.recordSample(new LoadSample(0.1, 1, lagSeconds, memoryUtilization));
+        AdmissionPolicy.Ticket ticket = tryAdmitQuery("alice");
+        assertThat(ticket).isNotNull();
+        assertThat(tryAdmitQuery("bob")).isNull();
+        policy.releaseTicket(ticket, true);
+        assertThat(tryAdmitQuery("bob")).isNotNull();
+    }
+
+    @Test
+    void ignoresConstantsButNotStructureInATemplate() {
+        int hash = computeHash("SELECT * { <https://a.example/> :p ?x FILTER(?x < 12 || ?x = 'Oslo') }");
+        assertThat(computeHash("SELECT * { <https://b.example/me> :p ?x FILTER(?x < 7 || ?x = 'Rome') }"))
+                .isEqualTo(hash);
+        assertThat(computeHash("SELECT * { <https://a.example/> :p ?x FILTER(?x < 12 || ?x = 'Oslo') ?x :q ?y }"))
+                .isNotEqualTo(hash);
+    }
+
+    private AdmissionPolicy.Ticket tryAdmitQuery(String user) {
+        return policy.tryAdmitQuery(user, 0, QueryRequest.DEFAULT_MAX_DOCUMENTS);
+    }
+
+    private static int computeHash(String query) {
+        return QueryTemplate.computeHash(QueryRequest.newBuilder(query).build());
+    }
+}

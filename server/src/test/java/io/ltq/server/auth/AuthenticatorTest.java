@@ -1,0 +1,148 @@
+package io.ltq.server.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.util.Base64URL;
+import io.ltq.api.ErrorCode;
+import io.ltq.server.FakeIssuer;
+import io.ltq.server.OffsetClock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+    private static final String OPERATOR_TOKEN = "0123456789abcdef";
+
+    @AutoClose
+    private final FakeIssuer issuer = new FakeIssuer();
+
+    private final OffsetClock clock = new OffsetClock();
+    private final Authenticator authenticator = new Authenticator(
+            new AuthConfig(
+                    List.of(issuer.getUrl() + "/"),
+                    List.of("ltq"),
+                    false,
+                    List.of(issuer.getUrl() + " root"),
+                    OPERATOR_TOKEN),
+            Runnable::run,
+            clock);
+
+    @Test
+    void namesTheUserByWebIdElseSubject() {
+        assertThat(getUser(issuer.mintToken("alice"))).isEqualTo(issuer.getUrl() + " alice");
+        assertThat(getUser(issuer.signClaims(claims -> claims.claim("webid", "https://a.example/#me"))))
+                .isEqualTo(issuer.getUrl() + " https://a.example/#me");
+    }
+
+    @Test
+    void rejectsInvalidClaims() {
+        assertRejected(issuer.signClaims(claims -> claims.issuer("https://other.example")), "--issuer");
+        assertRejected(issuer.signClaims(claims -> claims.expirationTime(null)), "no exp");
+        assertRejected(
+                issuer.signClaims(
+                        claims -> claims.notBeforeTime(Date.from(Instant.now().plus(Duration.ofMinutes(10))))),
+                "not valid before");
+        assertRejected(issuer.signClaims(claims -> claims.subject(null)), "sub claim");
+        assertRejected(issuer.signClaims(claims -> claims.audience("other")), "aud claim");
+        assertRejected(issuer.signClaims(claims -> claims.claim("cnf", Map.of("jkt", "thumbprint"))), "bound to a key");
+    }
+
+    @Test
+    void rejectsForgedTokens() {
+        String[] alice = issuer.mintToken("alice").split("\\.", -1);
+        String[] bob = issuer.mintToken("bob").split("\\.", -1);
+        assertRejected(bob[0] + "." + alice[1] + "." + bob[2], "signature");
+        assertRejected(Base64URL.encode("{\"alg\":\"none\"}") + "." + alice[1] + ".", "well-formed");
+        assertRejected(Base64URL.encode("{\"alg\":\"HS256\"}") + "." + alice[1] + "." + alice[2], "RSA or ECDSA");
+        assertRejected("text", "well-formed");
+    }
+
+    @Test
+    void rejectsACachedTokenOnceItExpires() {
+        String token = issuer.signClaims(
+                claims -> claims.expirationTime(Date.from(Instant.now().plusSeconds(100))));
+        assertThat(getUser(token)).isNotNull();
+        clock.advanceTime(Duration.ofSeconds(100));
+        assertRejected(token, "expired");
+    }
+
+    @Test
+    void followsKeyRotation() {
+        assertThat(getUser(issuer.mintToken("alice"))).isNotNull();
+        String oldToken = issuer.mintToken("bob");
+        issuer.rotateKey();
+        assertThat(getUser(issuer.mintToken("carol"))).endsWith("carol");
+        assertThat(getUser(issuer.mintToken("dave"))).endsWith("dave");
+        assertThat(issuer.getKeyDownloadCount()).isEqualTo(2);
+        assertRejected(oldToken, "signature");
+    }
+
+    @Test
+    void usesKnownKeysWhileTheIssuerIsDown() {
+        assertThat(getUser(issuer.mintToken("alice"))).isNotNull();
+        issuer.startOutage();
+        clock.advanceTime(Duration.ofMinutes(10));
+        assertThat(getUser(issuer.mintToken("bob"))).endsWith("bob");
+        issuer.rotateKey();
+        assertFailure(
+                authenticator.authenticateUser("Bearer " + issuer.mintToken("bob")),
+                ErrorCode.UNAVAILABLE,
+                "signing keys");
+    }
+
+    @Test
+    void ignoresTokensWithoutAnIssuer() {
+        Authenticator anonymous = new Authenticator(
+                new AuthConfig(List.of(), List.of(), false, List.of(), OPERATOR_TOKEN), Runnable::run, clock);
+        String authorization = "Bearer " + issuer.mintToken("root");
+        assertThat(anonymous.authenticateUser(authorization).join()).isEqualTo(Identity.ANONYMOUS);
+        assertFailure(anonymous.authenticateOperator(authorization), ErrorCode.FORBIDDEN, "operator");
+    }
+
+    @Test
+    void allowsAMissingButNotAnInvalidTokenIfAnonymousQueriesAreAllowed() {
+        assertFailure(authenticator.authenticateUser(null), ErrorCode.INVALID_TOKEN, "Authorization");
+        Authenticator lenient = new Authenticator(
+                new AuthConfig(List.of(issuer.getUrl()), List.of(), true, List.of(), null), Runnable::run, clock);
+        assertThat(lenient.authenticateUser(null).join()).isEqualTo(Identity.ANONYMOUS);
+        assertFailure(lenient.authenticateUser("Bearer text"), ErrorCode.INVALID_TOKEN, "well-formed");
+    }
+
+    @Test
+    void recognizesOperatorsByTokenOrUser() {
+        assertThat(authenticator
+                        .authenticateOperator("bearer " + OPERATOR_TOKEN)
+                        .join())
+                .isNotNull();
+        assertThat(authenticator
+                        .authenticateOperator("Bearer " + issuer.mintToken("root"))
+                        .join())
+                .isNotNull();
+        assertFailure(
+                authenticator.authenticateOperator("Bearer " + issuer.mintToken("alice")),
+                ErrorCode.FORBIDDEN,
+                "operator");
+    }
+
+    private String getUser(String token) {
+        return authenticator.authenticateUser("Bearer " + token).join().user();
+    }
+
+    private void assertRejected(String token, String expectedDetail) {
+        assertFailure(authenticator.authenticateUser("Bearer " + token), ErrorCode.INVALID_TOKEN, expectedDetail);
+    }
+
+    private static void assertFailure(
+            CompletableFuture<Identity> result, ErrorCode expectedCode, String expectedDetail) {
+        assertThatThrownBy(result::join)
+                .cause()
+                .hasMessageContaining(expectedDetail)
+                .hasFieldOrPropertyWithValue("code", expectedCode);
+    }
+}
