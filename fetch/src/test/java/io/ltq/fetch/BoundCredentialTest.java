@@ -1,0 +1,194 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
+import io.ltq.api.Json;
+import io.ltq.api.PodCredential;
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.FetchResult.Missed;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import io.ltq.fetch.credential.CredentialRegistry;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BoundCredentialTest extends LoopbackFixture {
+    private final AtomicInteger issuedCount = new AtomicInteger();
+    private volatile String tokenType = "DPoP";
+    private volatile String tokenEndpoint;
+    private volatile int lifetimeSeconds = 600;
+
+    @ParameterizedTest
+    @EnumSource
+    void signsNewProofForEachRequestAndAnswersNonceChallenge(Protocol protocol) throws Exception {
+        ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+        TestServer pod = startServer(protocol, call -> {
+            if (hasNonce(call, "pod-nonce")) {
+                call.sendTurtle();
+            } else {
+                call.sendStatus(401, "www-authenticate", "DPoP error=\"use_dpop_nonce\"", "dpop-nonce", "pod-nonce");
+            }
+        });
+        policy = new FetchPolicy(policy.podPatterns(), policy.allowedOrigins(), List.of(), policy.http2Origins(), true);
+        PodCredential credential = new PodCredential.Dpop("token", key.toJSONObject());
+
+        assertThat(fetchDocument(pod.getOrigin() + "/a/doc?page=1", credential)).isInstanceOf(Fetched.class);
+        assertThat(fetchDocument(pod.getOrigin() + "/a/doc?page=2", credential)).isInstanceOf(Fetched.class);
+
+        String tokenHash = Base64URL.encode(MessageDigest.getInstance("SHA-256").digest("token".getBytes(UTF_8)))
+                .toString();
+        for (Call call : pod.calls) {
+            JWSObject proof = parseProof(call);
+            assertThat(call.headers().get("authorization")).isEqualTo("DPoP token");
+            assertThat(proof.verify(new ECDSAVerifier(key))).isTrue();
+            assertThat(proof.getHeader().getJWK()).isEqualTo(key.toPublicJWK());
+            assertThat(proof.getPayload().toJSONObject())
+                    .containsEntry("htm", "GET")
+                    .containsEntry("htu", pod.getOrigin() + "/a/doc")
+                    .containsEntry("ath", tokenHash);
+        }
+        assertThat(pod.calls)
+                .extracting(call -> parseProof(call).getPayload().toJSONObject().get("jti"))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void doesNotServeCachedResponseToSameTokenWithOtherKey() throws JOSEException {
+        TestServer pod = startServer(Protocol.HTTP_1, call -> call.sendTurtle("cache-control", "max-age=600"));
+        for (JWK key : List.of(new ECKeyGenerator(Curve.P_384).generate(), new RSAKeyGenerator(2048).generate())) {
+            assertThat(fetchDocument(pod.getOrigin() + "/a/doc", new PodCredential.Dpop("token", key.toJSONObject())))
+                    .isInstanceOf(Fetched.class);
+        }
+
+        assertThat(pod.calls).hasSize(2);
+    }
+
+    @Test
+    void rejectsKeyWithoutPrivatePart() throws JOSEException {
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        PodCredential credential = new PodCredential.Dpop(
+                "token",
+                new ECKeyGenerator(Curve.P_256).generate().toPublicJWK().toJSONObject());
+
+        assertThatThrownBy(() -> CredentialRegistry.validateCredential(credential))
+                .hasMessageContaining("privateJwk");
+        assertThat(fetchDocument(pod.getOrigin() + "/a/doc", credential))
+                .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
+    }
+
+    @Test
+    void obtainsOneTokenForManyRequestsAndReplacesRevokedOne() {
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin(), "id", "secret");
+        TestServer pod = startServer(
+                Protocol.HTTP_1,
+                call -> call.sendStatus(call.headers().get("authorization").equals("DPoP token-1") ? 401 : 200));
+
+        assertThat(fetchDocuments(createUrls(20, index -> pod.getOrigin() + "/" + index + "/doc"), credential))
+                .hasOnlyElementsOfType(Fetched.class);
+        assertThat(issuedCount).hasValue(2);
+    }
+
+    @Test
+    void renewsExpiringToken() {
+        lifetimeSeconds = 1;
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin() + "/", "id", "secret");
+        TestServer pod = startServer(
+                Protocol.HTTP_1,
+                call -> call.sendResponse(
+                        200, call.headers().get("authorization").getBytes(UTF_8)));
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(getBodyText(fetchDocument(pod.getOrigin() + "/a/doc", credential)))
+                        .isNotEqualTo("DPoP token-1"));
+    }
+
+    @Test
+    void sendsNothingToPodsWithoutBoundToken() {
+        String issuer = startIssuer().getOrigin();
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        tokenType = "Bearer";
+
+        for (String secret : List.of("wrong", "secret")) {
+            assertThat(fetchDocument(
+                            pod.getOrigin() + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", secret)))
+                    .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
+        }
+        assertThat(pod.calls).isEmpty();
+    }
+
+    @Test
+    void appliesAddressGuardToTokenEndpoint() {
+        String issuer = startIssuer().getOrigin();
+        TestServer unlisted = addServer(new TestServer(Protocol.HTTP_1, null, Call::sendTurtle));
+        tokenEndpoint = unlisted.getOrigin() + "/token";
+
+        assertThat(fetchDocument(issuer + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", "secret")))
+                .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
+        assertThat(unlisted.calls).isEmpty();
+    }
+
+    private TestServer startIssuer() {
+        String expectedAuthorization = "Basic " + Base64.getEncoder().encodeToString("id:secret".getBytes(UTF_8));
+        TestServer issuer = startServer(Protocol.HTTP_1, call -> {
+            if (call.path().equals("/.well-known/openid-configuration")) {
+                sendJson(call, 200, Map.of("token_endpoint", tokenEndpoint));
+            } else if (!hasNonce(call, "issuer-nonce")) {
+                sendJson(call, 400, Map.of("error", "use_dpop_nonce"));
+            } else if (!call.headers().get("authorization").equals(expectedAuthorization)
+                    || !call.body().contains("grant_type=client_credentials")) {
+                sendJson(call, 401, Map.of("error", "invalid_client"));
+            } else {
+                sendJson(
+                        call,
+                        200,
+                        Map.of(
+                                "access_token",
+                                "token-" + issuedCount.incrementAndGet(),
+                                "token_type",
+                                tokenType,
+                                "expires_in",
+                                lifetimeSeconds));
+            }
+        });
+        tokenEndpoint = issuer.getOrigin() + "/token";
+        return issuer;
+    }
+
+    private static void sendJson(Call call, int status, Map<String, Object> body) {
+        call.sendResponse(
+                status, Json.MAPPER.valueToTree(body).toString().getBytes(UTF_8), "dpop-nonce", "issuer-nonce");
+    }
+
+    private static boolean hasNonce(Call call, String nonce) {
+        return nonce.equals(parseProof(call).getPayload().toJSONObject().get("nonce"));
+    }
+
+    private static JWSObject parseProof(Call call) {
+        return Assertions.assertDoesNotThrow(
+                () -> JWSObject.parse(call.headers().get("dpop")));
+    }
+}

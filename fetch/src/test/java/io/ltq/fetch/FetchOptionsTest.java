@@ -1,0 +1,64 @@
+package io.ltq.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class FetchOptionsTest {
+    @CommandLine.Command
+    static final class HostCommand {
+        @CommandLine.Mixin
+        FetchOptions options;
+    }
+
+    @Test
+    void readsRepeatedAndCommaSeparatedValuesAndPassesThemOn() {
+        FetchOptions options = parseOptions(
+                "--allow-origin",
+                "http://a.test,http://b.test",
+                "--allow-origin=http://c.test",
+                "--allowed-origins-only",
+                "--cache-size-mib=3");
+        FetchOptions copy = parseOptions(options.toArguments().toArray(String[]::new));
+
+        assertThat(copy.toPolicy())
+                .isEqualTo(new FetchPolicy(
+                        List.of(),
+                        List.of("http://a.test", "http://b.test", "http://c.test"),
+                        List.of(),
+                        List.of(),
+                        true));
+        assertThat(copy.toConfig().cacheBytes()).isEqualTo(3 << 20);
+        assertThat(parseOptions().toConfig()).isEqualTo(FetchConfig.DEFAULT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--pod-pattern,pods.test/*/",
+        "--pod-pattern,https://a.test/*x/",
+        "--allow-origin,http://a.test/alice/",
+        "--bearer-origin,http://127.*:9001",
+        "--pod-ca-file,missing.pem",
+        "--max-pod-connections,-7",
+        "--max-document-size-mib,99999"
+    })
+    void namesInvalidValue(String option, String value) {
+        FetchOptions options = parseOptions(option, value);
+
+        assertThatThrownBy(() -> {
+                    options.toPolicy();
+                    options.toConfig();
+                })
+                .isInstanceOf(CommandLine.ParameterException.class)
+                .hasMessageContaining(value);
+    }
+
+    private static FetchOptions parseOptions(String... arguments) {
+        return CommandLine.populateCommand(new HostCommand(), arguments).options;
+    }
+}

@@ -1,0 +1,93 @@
+package io.ltq.fetch.pod;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.fetch.FetchPolicy;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PodLocatorTest {
+    private final PodLocator locator = PodLocator.of(new FetchPolicy(
+            List.of(
+                    "https://pods.test/*/",
+                    "HTTPS://pods.test:443/teams/*",
+                    "https://*.sub.test/",
+                    "https://bücher.test/~*/"),
+            List.of("http://127.*.*.*:9001", "http://[::1]:9001/"),
+            List.of("https://*.sub.test"),
+            List.of(),
+            false));
+
+    @ParameterizedTest
+    @CsvSource({
+        "HTTP://User@Pods.Test.:80,http://pods.test/",
+        "https://pods.test:0443/a/./b/../%7e%2f%zz?q=é#x,https://pods.test/a/~%2F%25zz?q=%C3%A9",
+        "https://pods.test:80/a/b/..,https://pods.test:80/a/",
+        "http://127.000.0.01:9001?x,http://127.0.0.1:9001/?x",
+        "http://[0:0::1]/.acl,http://[::1]/.acl",
+        "http://[::ffff:127.0.0.1]/,http://127.0.0.1/",
+        "http://a/b,http://a/b"
+    })
+    void normalizesUrl(String iri, String expected) {
+        assertThat(DocumentUrl.parse(iri).text()).isEqualTo(expected);
+        assertThat(DocumentUrl.parse(iri)).isEqualTo(DocumentUrl.parse(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "http://",
+                "http:///a",
+                "ftp://a.test/",
+                "http://a.test:65536/",
+                "http://a.test:0/",
+                "http://a b/",
+                "http://*.test/",
+                "http://a..test/",
+                "http://[x]/"
+            })
+    void rejectsMalformedUrl(String iri) {
+        assertThat(DocumentUrl.parse(iri)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://pods.test/alice/posts/1,https://pods.test/alice",
+        "https://PODS.test.:443/Alice,https://pods.test/alice",
+        "https://pods.test/alice?/bob/,https://pods.test/alice",
+        "https://pods.test/bob/%2E%2e/%61lice/,https://pods.test/alice",
+        "https://pods.test//alice%2Fposts/1,https://pods.test/alice",
+        "https://pods.test/zoë/1,https://pods.test/zoë",
+        "https://pods.test/zoe%CC%88/1,https://pods.test/zoë",
+        "https://pods.test/teams/red/1,https://pods.test/teams/red",
+        "https://pods.test/,https://pods.test",
+        "https://alice.sub.test/posts/1,https://alice.sub.test",
+        "https://BÜCHER.test/~alice/1,https://xn--bcher-kva.test/~alice",
+        "https://other.test/alice/1,https://other.test"
+    })
+    void mapsEverySpellingToItsPod(String iri, String expectedKey) {
+        assertThat(locator.locatePod(DocumentUrl.parse(iri)).podKey()).isEqualTo(expectedKey);
+        assertThat(locator.getShard(iri)).isEqualTo(locator.getShard(expectedKey));
+    }
+
+    @Test
+    void matchesWildcardToOneLabel() {
+        assertThat(Stream.of("http://127.1.2.3:9001", "http://[::1]:9001"))
+                .allMatch(origin -> locator.getRules(origin).allowed());
+        assertThat(Stream.of("http://127.1.2.3:90012", "http://127.a.evil.test:9001"))
+                .allMatch(origin -> locator.getRules(origin).blocked());
+        assertThat(Stream.of(
+                        "https://a.sub.test",
+                        "https://sub.test",
+                        "https://a.b.sub.test",
+                        "https://a.sub.test.evil.test",
+                        "https://a.sub.test:8443"))
+                .filteredOn(origin -> locator.getRules(origin).acceptsBearer())
+                .containsExactly("https://a.sub.test");
+    }
+}

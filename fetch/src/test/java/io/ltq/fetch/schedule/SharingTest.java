@@ -1,0 +1,180 @@
+package io.ltq.fetch.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.PodLoad;
+import io.ltq.fetch.schedule.SimulatedPods.Demand;
+import io.ltq.fetch.schedule.SimulatedPods.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SharingTest {
+    private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "200|max-age=60|Accept|''|true",
+                "200|max-age=60|Accept, Authorization|user=\"read\",public=\"append read\"|true",
+                "200|max-age=60|Accept, Authorization|user=\"read\",public=\"append\"|false",
+                "200|public, max-age=60|authorization|''|false",
+                "200|Private, max-age=60|Accept|public=\"read\"|false",
+                "200|no-store, max-age=60|Accept|''|false",
+                "200|max-age=60|*|''|false",
+                "404|max-age=60|Accept|''|false",
+                "401|max-age=60|Accept|''|false"
+            })
+    void letsAnonymousResponseStandInOnlyByTheRule(
+            int status, String cacheControl, String vary, String wacAllow, boolean expectedShared) {
+        pods.responder = arrival -> Reply.of(
+                arrival.authorization().equals("none") ? status : 200,
+                10,
+                "cache-control",
+                cacheControl,
+                "vary",
+                vary,
+                "wac-allow",
+                wacAllow);
+        pods.fetchDocument("anonymous", "/pod/doc");
+
+        assertThat(pods.fetchDocument("alice", "/pod/doc").getBody())
+                .isEqualTo(expectedShared ? "none" : "Bearer alice");
+    }
+
+    @Test
+    void neverSharesCredentialedResponse() {
+        pods.responder = arrival -> Reply.of(
+                arrival.authorization().equals("none") ? 401 : 200,
+                10,
+                "cache-control",
+                "public, max-age=60",
+                "wac-allow",
+                "public=\"read\"");
+        List<Demand> concurrent = Stream.of("a", "b", "c", "d")
+                .map(user -> pods.requestDocuments(user, "/pod/", 1).get(0))
+                .toList();
+        pods.runFor(1000);
+
+        assertThat(concurrent)
+                .extracting(Demand::getBody)
+                .containsExactly("Bearer a", "Bearer b", "Bearer c", "Bearer d");
+        assertThat(concurrent).allMatch(demand -> ((FetchResult.Fetched) demand.result).sharedLifetimeNanos() == 0);
+        assertThat(pods.fetchDocument("anonymous", "/pod/0").result).isEqualTo(new FetchResult.Denied(401));
+        assertThat(pods.fetchDocument("a", "/pod/0").getWaitMs()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "max-age=5,0,60,4000,1",
+        "max-age=5,0,60,4950,2",
+        "max-age=5,2,60,4000,2",
+        "max-age=60,0,3,4000,2",
+        "'max-age=60,s-maxage=1',0,60,4000,2",
+        "'no-cache,max-age=60',0,60,1,2",
+        "'',0,60,1,2",
+        "max-age=x,0,60,1,2"
+    })
+    void reusesOnlyFreshResponses(
+            String cacheControl, String age, int maxAgeSeconds, int pauseMs, int expectedRequestCount) {
+        pods.responder = arrival -> Reply.of(200, 100, "cache-control", cacheControl, "age", age);
+        pods.maxAgeSeconds = maxAgeSeconds;
+        pods.fetchDocument("anonymous1", "/pod/doc");
+        pods.runFor(pauseMs);
+        pods.fetchDocument("anonymous2", "/pod/doc");
+
+        assertThat(pods.arrivals).hasSize(expectedRequestCount);
+    }
+
+    @Test
+    void distinguishesWithheldRejectedAndDenied() {
+        pods.responder = arrival -> Reply.of(Integer.parseInt(arrival.path().substring("/pod/".length())), 10);
+        assertThat(pods.fetchDocument("alice", "/pod/401").getReason()).isEqualTo(Reason.CREDENTIAL_REJECTED);
+        assertThat(pods.fetchDocument("alice", "/pod/403").result).isEqualTo(new FetchResult.Denied(403));
+
+        pods.locator = SimulatedPods.createLocator(List.of(SimulatedPods.ORIGIN + "/*/"), List.of());
+
+        assertThat(pods.fetchDocument("alice", "/pod/403").getReason()).isEqualTo(Reason.CREDENTIAL_WITHHELD);
+        assertThat(pods.fetchDocument("alice", "/pod/200").getBody()).isEqualTo("none");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1,0,600", "1,4,0,1200", "8,4,0,1200", "1,4,2000,1200"})
+    void servesUncacheablePublicCelebrityToEveryUser(int gapMs, int documentCount, int coldMs, long expectedMaxWaitMs) {
+        pods.responder = arrival -> Reply.of(200, 20 + pods.random.nextInt(380));
+        List<Demand> demands = new ArrayList<>();
+        while (pods.nowMs < 12_000) {
+            pods.permitCount = pods.nowMs < coldMs ? 0 : 10;
+            demands.addAll(pods.requestDocuments("user" + pods.nowMs, "/celebrity/", documentCount));
+            pods.runFor(gapMs);
+        }
+        assertThat(pods.scheduler.getHottestPods())
+                .extracting(PodLoad::demandPerSecond)
+                .containsExactly(1000 / gapMs * documentCount);
+        pods.runFor(3000);
+
+        assertThat(pods.getPeakArrivalCount("/")).isLessThanOrEqualTo(10);
+        assertThat(demands.stream()
+                        .filter(demand -> !demand.isRead()
+                                || ((FetchResult.Fetched) demand.result).fetchedAtMillis() < demand.startMs)
+                        .count())
+                .isZero();
+        assertThat(getMaxWaitMs(demands, 0)).isLessThan(coldMs + 2500);
+        assertThat(getMaxWaitMs(demands, 5000)).isLessThan(expectedMaxWaitMs);
+    }
+
+    @Test
+    void shedsSustainedExcessAtPrivateCelebrityEarlyAndFairly() {
+        pods.responder = arrival -> arrival.path().endsWith("profile")
+                ? Reply.of(200, 200)
+                : Reply.of(arrival.authorization().equals("none") ? 401 : 200, 20 + pods.random.nextInt(380));
+        List<Demand> posts = new ArrayList<>();
+        List<Demand> profiles = new ArrayList<>();
+        while (pods.nowMs < 30_000) {
+            profiles.addAll(pods.requestDocuments("user" + pods.nowMs, List.of("/celebrity/profile")));
+            posts.addAll(pods.requestDocuments("user" + pods.nowMs, "/celebrity/", 3));
+            pods.runFor(8);
+        }
+        assertThat(pods.arrivals.size()).isGreaterThan(7 * 30);
+        pods.runFor(10_000);
+
+        assertThat(pods.getPeakArrivalCount("/")).isLessThanOrEqualTo(10);
+        assertThat(profiles.stream().filter(demand -> !demand.isRead()).count()).isZero();
+        List<Demand> skipped = posts.stream().filter(demand -> !demand.isRead()).toList();
+        assertThat(skipped.stream().map(Demand::getReason).distinct()).containsExactly(Reason.POD_RATE_LIMIT);
+        assertThat(skipped.stream().mapToLong(Demand::getWaitMs).average().orElseThrow())
+                .isLessThan(300);
+        assertThat(posts.stream()
+                        .filter(demand -> demand.isRead() && demand.startMs > 1000)
+                        .map(demand -> demand.user))
+                .hasSizeGreaterThan(100)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void letsPassingCollisionWait() {
+        pods.responder = arrival -> Reply.of(arrival.authorization().equals("none") ? 401 : 200, 200);
+        List<Demand> demands = new ArrayList<>();
+        for (int user = 0; user < 15; user++) {
+            demands.addAll(pods.requestDocuments("user" + user, "/pod/", 4));
+        }
+        pods.runFor(10_000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+
+    private static long getMaxWaitMs(List<Demand> demands, long minStartMs) {
+        return demands.stream()
+                .filter(demand -> demand.startMs >= minStartMs)
+                .mapToLong(Demand::getWaitMs)
+                .max()
+                .orElseThrow();
+    }
+}

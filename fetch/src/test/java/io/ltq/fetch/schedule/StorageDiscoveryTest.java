@@ -1,0 +1,87 @@
+package io.ltq.fetch.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.fetch.schedule.SimulatedPods.Demand;
+import io.ltq.fetch.schedule.SimulatedPods.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageDiscoveryTest {
+    private static final String STORAGE_TYPE = "<http://www.w3.org/ns/pim/space#Storage>";
+
+    private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
+
+    static String createDescriptionLink(String target) {
+        return "<x.acl>; rel=\"acl\", <" + target + ">; rel=\"http://www.w3.org/ns/solid/terms#storageDescription\"";
+    }
+
+    @Test
+    void findsRootsByWellKnownDescriptionWithoutProbes() {
+        pods.responder = arrival ->
+                Reply.of(200, 50, "link", createDescriptionLink(arrival.path().substring(0, 8) + ".well-known/solid"));
+
+        assertPodsHaveSeparateLimits();
+        assertThat(pods.arrivals).hasSize(120);
+    }
+
+    @Test
+    void findsRootsInDescriptionDocuments() {
+        pods.responder = arrival -> arrival.path().startsWith("/about")
+                ? new Reply(200, 50, "<" + arrival.path().substring("/about".length()) + "> a " + STORAGE_TYPE + " .")
+                : Reply.of(
+                        200,
+                        50,
+                        "link",
+                        createDescriptionLink("/about" + arrival.path().substring(0, 8)));
+
+        assertPodsHaveSeparateLimits();
+    }
+
+    @Test
+    void findsRootsByProbingAncestors() {
+        pods.responder =
+                arrival -> Reply.of(200, 50, "link", arrival.path().length() == 8 ? STORAGE_TYPE + "; rel=type" : "");
+
+        assertPodsHaveSeparateLimits();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/.well-known/solid",
+                "/unrelated/.well-known/solid",
+                "https://other.test/pods/0/.well-known/solid",
+                "/not-a-description"
+            })
+    void keepsOneLimitWithoutValidRoot(String description) {
+        pods.responder = arrival -> Reply.of(200, 50, "link", createDescriptionLink(description));
+
+        readThreePods();
+
+        assertThat(pods.getPeakArrivalCount("/")).isEqualTo(10);
+    }
+
+    private void assertPodsHaveSeparateLimits() {
+        readThreePods();
+        assertThat(pods.getPeakArrivalCount("/")).isGreaterThan(20);
+        for (int pod = 0; pod < 3; pod++) {
+            assertThat(pods.getPeakArrivalCount("/pods/" + pod)).isEqualTo(10);
+        }
+    }
+
+    private void readThreePods() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        List<Demand> demands = pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 120)
+                        .mapToObj(index -> "/pods/" + index % 3 + "/posts/" + index)
+                        .toList());
+        pods.runFor(15_000);
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+}
