@@ -122,7 +122,7 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         TargetOptions.Target target = targetOptions.resolveTarget();
         World world = worldOptions.createWorld();
-        LtqClient client = LtqClient.newBuilder(target.servers()).build();
+        LtqClient client = target.createClient();
         GeneratorAssignment assignment = createAssignment();
         LoadPlan plan = new LoadPlan(
                 rate,

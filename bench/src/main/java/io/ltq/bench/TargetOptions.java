@@ -2,11 +2,13 @@ package io.ltq.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ltq.api.Json;
+import io.ltq.api.client.LtqClient;
 import io.ltq.bench.load.CounterProbe;
 import io.ltq.bench.record.Counter;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,16 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("FieldCanBeFinal") // picocli assigns the fields.
 final class TargetOptions {
     /** Where queries are sent, and how the CPU time of each engine process is read. */
-    record Target(List<URI> servers, List<CounterProbe> probes) {}
+    record Target(List<URI> servers, List<CounterProbe> probes) {
+        LtqClient createClient() {
+            // Delivering chunks on the selector thread saves a thread switch for each (journal/benchmark-method.md).
+            HttpClient httpClient = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .executor(Runnable::run)
+                    .build();
+            return LtqClient.newBuilder(servers).setHttpClient(httpClient).build();
+        }
+    }
 
     @Option(names = "--cluster", paramLabel = "FILE", description = "The cluster.json of a cluster on this machine.")
     private @Nullable File clusterFile;

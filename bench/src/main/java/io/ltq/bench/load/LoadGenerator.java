@@ -100,6 +100,9 @@ public final class LoadGenerator {
                     (long) arrival < measuredRange.endEpochMillis();
                     arrival += random.nextExponential() * meanGapMillis) {
                 long epochMillis = (long) arrival;
+                if (random.nextDouble() >= plan.getRampShare(epochMillis - assignment.startEpochMillis())) {
+                    continue;
+                }
                 WorkloadQuery query = plan.shape() == null
                         ? workload.sampleQuery(random.split(), epochMillis)
                         : workload.sampleQuery(plan.shape(), random.split(), epochMillis);

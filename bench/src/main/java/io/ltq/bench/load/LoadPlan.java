@@ -52,6 +52,14 @@ public record LoadPlan(
         return new TimeRange(measuredStart, measuredStart + duration.toMillis());
     }
 
+    /**
+     * Returns the share of {@code rate} that is offered {@code elapsedMillis} after the start. It rises linearly over
+     * the first half of the warm-up, because at the full rate the query threads of a cold JVM starve its compiler.
+     */
+    double getRampShare(long elapsedMillis) {
+        return warmup.isZero() ? 1 : Math.min(1, 2.0 * (double) elapsedMillis / (double) warmup.toMillis());
+    }
+
     double getSampleProbability() {
         return sampleSize / (rate * (double) duration.toSeconds());
     }
