@@ -12,6 +12,7 @@ import io.ltq.engine.evaluation.state.RankedList;
 import io.ltq.engine.evaluation.state.Revertible;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
+import io.ltq.engine.evaluation.state.SupportGraph;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
@@ -42,6 +43,12 @@ final class ResultStream implements Revertible {
     private final RowTable restoredRows;
     /** For each distinct restored row, how many more times it has to be derived before it is new. */
     private final IntColumn restoredCounts;
+
+    /**
+     * The support of the rows subtracted since the last emission. Of two equal rows, the one subtracted need not be the
+     * one whose documents were logged, so the next row reports these too; else a second crash could lose a duplicate.
+     */
+    private int unreportedSupport = SupportGraph.EMPTY;
 
     private final int[] restoredRow;
     private int rowCount;
@@ -88,6 +95,9 @@ final class ResultStream implements Revertible {
 
     void addRow(int[] row) {
         if (subtractRestoredRow(row)) {
+            if (!context.isClosed()) {
+                unreportedSupport = context.getSupports().mergeSupports(unreportedSupport, row[SUPPORT_SLOT]);
+            }
             return;
         }
         if (previewRows != null) {
@@ -96,9 +106,7 @@ final class ResultStream implements Revertible {
             return;
         }
         int rank = recordRow(row);
-        IntList documents = context.isClosed()
-                ? IntLists.emptyList()
-                : context.getSupports().listDocuments(row[SUPPORT_SLOT]);
+        IntList documents = context.isClosed() ? IntLists.emptyList() : takeSupportingDocuments(row);
         context.getBudget().chargeSteps(documents.size());
         sink.acceptRow(selectTerms(row, resultSlots), selectTerms(row, hiddenKeySlots), rank, documents);
     }
@@ -132,6 +140,12 @@ final class ResultStream implements Revertible {
     public void restoreCheckpoint() {
         rowCount = checkpointRowCount;
         previewRows = null;
+    }
+
+    private IntList takeSupportingDocuments(int[] row) {
+        int support = context.getSupports().mergeSupports(unreportedSupport, row[SUPPORT_SLOT]);
+        unreportedSupport = SupportGraph.EMPTY;
+        return context.getSupports().listDocuments(support);
     }
 
     /** Counts {@code row} as emitted and returns its rank. */

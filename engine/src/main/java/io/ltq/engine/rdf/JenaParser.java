@@ -27,6 +27,10 @@ final class JenaParser extends StreamRDFBase {
     /** Scoped contexts can make JSON-LD expansion take far longer than the size of the body suggests. */
     private static final Duration JSON_LD_TIMEOUT = Duration.ofSeconds(10);
 
+    static {
+        BoundedTypeMapper.installGlobally();
+    }
+
     private final TripleCollector collector;
     private final JsonLdContexts contexts;
     private final Map<Node, byte[]> blankNodeEncodings = new HashMap<>();

@@ -14,11 +14,21 @@ import org.apache.jena.query.QueryFactory;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.Op;
+import org.apache.jena.sparql.algebra.Table;
+import org.apache.jena.sparql.algebra.TableFactory;
+import org.apache.jena.sparql.algebra.TransformCopy;
+import org.apache.jena.sparql.algebra.Transformer;
+import org.apache.jena.sparql.algebra.op.OpPath;
+import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.graph.GraphFactory;
+import org.apache.jena.sparql.path.P_Alt;
+import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.Path;
 
 /** Answers a query over given documents with ARQ's reference engine, which evaluates the algebra as it is defined. */
 final class ArqOracle {
@@ -27,7 +37,26 @@ final class ArqOracle {
 
     ArqOracle(String sparql) {
         query = QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
-        algebra = Algebra.compile(query);
+        algebra = Transformer.transform(new DefectWorkarounds(), Algebra.compile(query));
+    }
+
+    /** Rewrites the algebra to an equivalent one that avoids two defects of ARQ. */
+    private static final class DefectWorkarounds extends TransformCopy {
+        /** ARQ starts {@code ?s ^(p/q) ?o} from the wrong nodes. It starts an alternative from all nodes. */
+        @Override
+        public Op transform(OpPath op) {
+            TriplePath pattern = op.getTriplePath();
+            Path path = new P_Alt(pattern.getPath(), new P_Link(NodeFactory.createURI("urn:example:unused")));
+            return new OpPath(new TriplePath(pattern.getSubject(), path, pattern.getObject()));
+        }
+
+        /** The unit table loses the left row of an OPTIONAL whose filter fails; a plain table does not. */
+        @Override
+        public Op transform(OpTable op) {
+            Table copy = TableFactory.create(new ArrayList<>(op.getTable().getVars()));
+            op.getTable().rows().forEachRemaining(copy::addBinding);
+            return OpTable.create(copy);
+        }
     }
 
     List<List<Node>> computeRows(Map<String, List<Triple>> documents, Collection<String> urls) {

@@ -80,11 +80,15 @@ final class EvaluationDriver {
     }
 
     EvaluationDriver runUntilIdle(int stepBudget) {
+        drainEvaluator(evaluator, stepBudget);
+        return this;
+    }
+
+    static void drainEvaluator(Evaluator evaluator, int stepBudget) {
         boolean hasWork = true;
         while (hasWork) {
             hasWork = evaluator.runSlice(stepBudget);
         }
-        return this;
     }
 
     EvaluationDriver finishQuery() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
 import org.junit.jupiter.api.Test;
@@ -128,5 +129,14 @@ class DocumentParserTest {
                         ParsedGraph.parseText("text/turtle", expanding)))
                 .extracting(ParsedGraph::result)
                 .hasOnlyElementsOfType(ParseResult.TooLarge.class);
+    }
+
+    @Test
+    void registersNoDatatypeGlobally() {
+        String datatype = "https://vocabulary.example/unregistered";
+        ParsedGraph parsed = ParsedGraph.parseText(RdfSyntax.N_QUADS.getMediaType(), TRIPLE + "^^<" + datatype + "> .");
+        assertThat(parsed.graph().find().next().getObject().getLiteralDatatypeURI())
+                .isEqualTo(datatype);
+        assertThat(TypeMapper.getInstance().getTypeByName(datatype)).isNull();
     }
 }

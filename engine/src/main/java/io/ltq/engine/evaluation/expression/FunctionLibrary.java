@@ -1,7 +1,5 @@
 package io.ltq.engine.evaluation.expression;
 
-import static io.ltq.engine.rdf.TermDictionary.NONE;
-
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.rdf.TermEncoding;
@@ -9,7 +7,6 @@ import java.util.List;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.query.ARQ;
 import org.apache.jena.sparql.expr.E_BNode;
-import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_Now;
 import org.apache.jena.sparql.expr.E_Regex;
@@ -43,11 +40,6 @@ final class FunctionLibrary {
     static Expr createCall(ExprFunction call, List<Expr> arguments) {
         if (call instanceof E_Function extension) {
             return createCast(extension.getFunctionIRI(), arguments);
-        }
-        if (call instanceof E_Bound && arguments.get(0) instanceof SlotVariable variable) {
-            return new ContextFunction(
-                    new ExprList(),
-                    (values, context) -> NodeValue.booleanReturn(context.getCurrentTerm(variable.getSlot()) != NONE));
         }
         ContextFunction.Implementation replacement = findReplacement(call);
         return replacement == null
@@ -92,13 +84,17 @@ final class FunctionLibrary {
         }
         Expr operand = iri.equals(XSDDatatype.XSDstring.getURI())
                 ? arguments.get(0)
-                : new ContextFunction(new ExprList(arguments), (values, context) -> checkCastOperand(values.get(0)));
+                : new ContextFunction(new ExprList(arguments), (values, context) -> prepareCastOperand(values.get(0)));
         E_Function cast = new E_Function(iri, new ExprList(operand));
         cast.buildFunction(ARQ.getContext());
         return cast;
     }
 
-    private static NodeValue checkCastOperand(NodeValue operand) {
+    private static NodeValue prepareCastOperand(NodeValue operand) {
+        if (operand.isBoolean()) {
+            // A cast yields the canonical form, but Jena would keep "0" and "1".
+            return NodeValue.booleanReturn(operand.getBoolean());
+        }
         if (operand.asString().length() > TermEncoding.MAX_VALUE_LENGTH) {
             throw new ExprEvalException(
                     "a cast operand has more than " + TermEncoding.MAX_VALUE_LENGTH + " characters");

@@ -82,6 +82,8 @@ public final class MeteredRegex {
 
     private static final class MeteredText implements CharSequence {
         private static final int ACCESSES_PER_CHARGE = 256;
+        /** A step of the matcher takes several times as long as copying a character. */
+        private static final int CHARACTERS_PER_ACCESS = 4;
 
         private final String text;
         private final StepBudget budget;
@@ -116,7 +118,7 @@ public final class MeteredRegex {
 
         private void countAccess() {
             if (++accessCount % ACCESSES_PER_CHARGE == 0) {
-                budget.chargeCharacters(ACCESSES_PER_CHARGE);
+                budget.chargeCharacters((long) ACCESSES_PER_CHARGE * CHARACTERS_PER_ACCESS);
             }
         }
     }

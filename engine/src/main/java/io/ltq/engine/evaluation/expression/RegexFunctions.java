@@ -22,7 +22,10 @@ final class RegexFunctions {
     /** Implements REGEX(text, pattern [, flags]). */
     NodeValue matchText(List<NodeValue> arguments, ExpressionContext context) {
         Node text = NodeValueOps.checkAndGetStringLiteral("REGEX", arguments.get(0));
-        Matcher matcher = createMatcher(text, arguments.get(1), getFlags(arguments, 2), context.getBudget());
+        String source = FunctionLibrary.getSimpleString(arguments.get(1));
+        String flags = getFlags(arguments, 2);
+        Matcher matcher = createMatcher(
+                text, flags.contains("q") ? source : stripLeadingWildcard(source), flags, context.getBudget());
         return NodeValue.booleanReturn(findNextMatch(matcher));
     }
 
@@ -32,7 +35,8 @@ final class RegexFunctions {
         String replacement = arguments.get(2).getString();
         long groupReferenceCount =
                 replacement.chars().filter(character -> character == '$').count();
-        Matcher matcher = createMatcher(text, arguments.get(1), getFlags(arguments, 3), context.getBudget());
+        String source = FunctionLibrary.getSimpleString(arguments.get(1));
+        Matcher matcher = createMatcher(text, source, getFlags(arguments, 3), context.getBudget());
         StringBuilder result = new StringBuilder();
         for (boolean isFirst = true; findNextMatch(matcher); isFirst = false) {
             if (isFirst || matcher.end() > matcher.start()) {
@@ -46,8 +50,14 @@ final class RegexFunctions {
         return NodeValue.makeNode(NodeFactory.createLiteralLang(result.toString(), text.getLiteralLanguage()));
     }
 
-    private Matcher createMatcher(Node text, NodeValue patternArgument, String flags, StepBudget budget) {
-        String source = FunctionLibrary.getSimpleString(patternArgument);
+    /** A leading {@code .*} does not change whether a pattern occurs, but makes the search quadratic. */
+    private static String stripLeadingWildcard(String source) {
+        return source.startsWith(".*") && !source.startsWith(".*?") && !source.startsWith(".*+")
+                ? source.substring(2)
+                : source;
+    }
+
+    private Matcher createMatcher(Node text, String source, String flags, StepBudget budget) {
         CompiledPattern compiled = lastPattern;
         if (compiled == null
                 || !compiled.source().equals(source)

@@ -2,18 +2,23 @@ package io.ltq.engine.evaluation.expression;
 
 import io.ltq.engine.rdf.TermDictionary;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.engine.binding.Binding;
-import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction0;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.VariableNotBoundException;
 import org.apache.jena.sparql.function.FunctionEnv;
 
-/** A variable that reads its value from the current row of the context, so that no Jena binding is built per row. */
-final class SlotVariable extends ExprVar {
+/**
+ * A variable that reads its value from the current row of the context, so that no Jena binding is built per row. It is
+ * not an {@code ExprVar}, because some of Jena's functions look those up in the binding instead of evaluating them.
+ */
+final class SlotVariable extends ExprFunction0 {
+    private final Var variable;
     private final int slot;
 
     SlotVariable(Var variable, int slot) {
-        super(variable);
+        super(variable.toString());
+        this.variable = variable;
         this.slot = slot;
     }
 
@@ -22,12 +27,17 @@ final class SlotVariable extends ExprVar {
     }
 
     @Override
-    public NodeValue eval(Binding binding, FunctionEnv environment) {
+    public NodeValue eval(FunctionEnv environment) {
         ExpressionContext context = (ExpressionContext) environment;
         int term = context.getCurrentTerm(slot);
         if (term == TermDictionary.NONE) {
-            throw new VariableNotBoundException(getVarName());
+            throw new VariableNotBoundException(variable.getVarName());
         }
         return context.decodeValue(term);
+    }
+
+    @Override
+    public Expr copy() {
+        return this;
     }
 }

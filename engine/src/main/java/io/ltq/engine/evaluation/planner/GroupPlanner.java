@@ -1,5 +1,7 @@
 package io.ltq.engine.evaluation.planner;
 
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.modifier.Aggregate;
 import io.ltq.engine.evaluation.modifier.GroupNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
@@ -15,6 +17,7 @@ import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.aggregate.AggAvgDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggCountDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggCountVarDistinct;
+import org.apache.jena.sparql.expr.aggregate.AggCustom;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcat;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcatDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggSumDistinct;
@@ -47,6 +50,9 @@ final class GroupPlanner {
     }
 
     private Aggregate planAggregate(Aggregator aggregator, int resultSlot) {
+        if (aggregator instanceof AggCustom custom) {
+            throw new LtqException(ErrorCode.UNSUPPORTED_QUERY, "aggregate <" + custom.getIRI() + "> is not supported");
+        }
         ExprList arguments = aggregator.getExprList();
         boolean hasArgument = arguments != null && !arguments.isEmpty();
         int argumentSlot = hasArgument ? input.addValue(arguments.get(0)) : Aggregate.NO_ARGUMENT;

@@ -10,8 +10,10 @@ import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.FilterNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.state.SlotSet;
+import io.ltq.engine.evaluation.syntax.AlgebraTranslator;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Coalesce;
 import org.apache.jena.sparql.expr.E_Exists;
@@ -128,7 +130,8 @@ final class PipelineBuilder {
         Scope inner =
                 new Scope(scope.graph(), correlation.scanCombinations(plan.getSchema()), SlotSet.of(idSlot), false);
         plan = correlation.assignIds(plan);
-        return new ExistsNode.Subpattern(patterns.planPattern(exists.getGraphPattern(), inner), idSlot, resultSlot);
+        Op pattern = new AlgebraTranslator().compile(exists.getElement());
+        return new ExistsNode.Subpattern(patterns.planPattern(pattern, inner), idSlot, resultSlot);
     }
 
     /** Returns whether {@code condition}, once true for a row, stays true when more EXISTS patterns find solutions. */

@@ -7,11 +7,11 @@ import io.ltq.engine.evaluation.modifier.DistinctNode;
 import io.ltq.engine.evaluation.modifier.TemplateNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.scan.ValuesNode;
+import io.ltq.engine.evaluation.syntax.AlgebraTranslator;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
-import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_IsBlank;
@@ -42,7 +42,7 @@ public final class QueryPlanner {
      * @throws LtqException if the query uses an unsupported feature or its plan is too large
      */
     public ResultPlan planQuery() {
-        Op op = Algebra.compile(query);
+        Op op = new AlgebraTranslator().compile(query);
         if (query.isSelectType()) {
             return new SelectPlanner(patterns, op, scope).planResults(context.listSlots(query.getProjectVars()));
         }

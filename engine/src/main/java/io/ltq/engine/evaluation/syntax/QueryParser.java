@@ -13,11 +13,14 @@ import org.apache.jena.irix.IRIx;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11;
 import org.apache.jena.sparql.lang.sparql_11.Token;
+import org.apache.jena.sparql.syntax.ElementData;
+import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +103,7 @@ public final class QueryParser extends SPARQLParser11 {
         setQuery(parsed);
         try {
             QueryUnit();
-            SyntaxVarScope.check(parsed);
+            checkVariableScopes(parsed);
             parsed.resetResultVars();
             return parsed;
         } catch (ParseException e) {
@@ -113,6 +116,35 @@ public final class QueryParser extends SPARQLParser11 {
             // The generated tokenizer reports malformed input with Error and its subclass TokenMgrError.
             throw describeFailure(e);
         }
+    }
+
+    /**
+     * Runs Jena's checks on a copy of the relevant clauses. On the query itself they would refuse GROUP BY outside
+     * SELECT, and overlook that the variables of a trailing VALUES clause are in scope in SELECT.
+     */
+    private static void checkVariableScopes(Query parsed) {
+        Query checked = new Query();
+        checked.setSyntax(Syntax.syntaxSPARQL_11);
+        ElementGroup pattern = new ElementGroup();
+        checked.setQueryPattern(pattern);
+        if (parsed.getQueryPattern() != null) {
+            pattern.addElement(parsed.getQueryPattern());
+        }
+        if (parsed.isSelectType()) {
+            List<Var> valuesVariables = parsed.hasValues() ? parsed.getValuesVariables() : List.of();
+            pattern.addElement(new ElementData(valuesVariables, List.of()));
+            checked.setQuerySelectType();
+            checked.setQueryResultStar(parsed.isQueryResultStar());
+            if (!parsed.isQueryResultStar()) {
+                checked.getProject().addAll(parsed.getProject());
+            }
+            if (parsed.hasGroupBy()) {
+                checked.getGroupBy().addAll(parsed.getGroupBy());
+                valuesVariables.forEach(checked.getGroupBy()::add);
+                checked.getAggregators().addAll(parsed.getAggregators());
+            }
+        }
+        SyntaxVarScope.check(checked);
     }
 
     private LtqException describeFailure(Throwable failure) {

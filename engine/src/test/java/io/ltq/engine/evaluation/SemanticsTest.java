@@ -1,0 +1,104 @@
+package io.ltq.engine.evaluation;
+
+import static io.ltq.engine.evaluation.EvaluationDriver.startQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Behavior that neither the W3C suite nor the random queries cover, or that SPARQL leaves to the engine. */
+class SemanticsTest {
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            { ?s :q ?n FILTER(?n > ?min) } UNION { FILTER(?min = 9) }                    => :a,:c
+            ?s :q ?n MINUS { ?s :q 1 }                                                   => :b
+            BIND(5 AS ?min)                                                              => :b
+            { SELECT ?s { ?s :q ?min } }                                                 => :a,:b
+            { SELECT ?s ?n { ?s :q ?n } ORDER BY ?n LIMIT 1 } FILTER(?n < ?min)          => :a,:b
+            { SELECT ?s (COUNT(*) AS ?n) { ?s :q [] } GROUP BY ?s } FILTER(?n = ?min)    => :a
+            { SELECT (COUNT(*) AS ?n) { [] :absent [] } } FILTER(?n + 9 = ?min)          => :c
+            ?s :q ?n FILTER NOT EXISTS { ?s :q ?m FILTER(?m > ?min) }                    => :b
+            ?s :q* 3                                                                     => :a
+            """)
+    void substitutesOuterValuesInExists(String pattern, String expected) {
+        EvaluationDriver driver = startQuery("SELECT ?s { ?s :min ?min FILTER EXISTS { " + pattern + " } }")
+                .readDocument(":a :min 2 . :b :min 5 . :c :min 9 .")
+                .readDocument(":a :q 1, 3 . :b :q 4 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder(expected.split(","));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            REGEX("a|b)", "^a[|]b[)]$")                          => true
+            REGEX("(", "[]|)]")                                  => false
+            REGEX("$^|", "\\\\$\\\\^\\\\|")                      => true
+            REGEX("abab", "^(ab)\\\\1$")                         => true
+            REGEX("An apple", "(?i)\\\\bAPPLE\\\\b")             => true
+            REGEX("aaé", "^a{2}\\\\p{L}{1,2}$")                  => true
+            REGEX("a b", "a \\\\s b", "x")                         => true
+            REGEX("a|(", "a|(", "q")                             => true
+            REGEX("a", ".*a", "q")                               => false
+            REGEX("ba", ".*+a")                                  => false
+            REGEX("ba", ".*a.*")                             => true
+            REGEX("a", CONCAT("(", "a"))                         => -
+            REPLACE("abc"@en, "(a|x)(b)", "$2$1")                => "bac"@en
+            COALESCE(REPLACE("abc", "b", "$"), "error")          => "error"
+            STRDT("x", :unknown) = "x"^^:unknown                 => true
+            "P99999999999Y"^^xsd:duration + 1                    => -
+            STR(NOW())                                           => "2023-11-14T22:13:20Z"
+            IRI("relative")                                      => <https://base.invalid/relative>
+            """)
+    void evaluatesExpression(String expression, String expected) {
+        assertThat(startQuery("SELECT (" + expression + " AS ?v) {}")
+                        .finishQuery()
+                        .formatRows())
+                .containsExactly(expected);
+    }
+
+    @Test
+    void ordersDateTimesByInstant() {
+        EvaluationDriver driver =
+                startQuery("SELECT ?s { ?s :date ?d } ORDER BY ?d").readDocument("""
+                :third :date "2024-01-01T11:00:00.0002Z"^^xsd:dateTime .
+                :first :date "2024-01-01T12:00:00+02:00"^^xsd:dateTime .
+                :fourth :date "2024-01-01T11:30:00"^^xsd:dateTime .
+                :second :date "2024-01-01T11:00:00.0001Z"^^xsd:dateTime .
+                """);
+        assertThat(driver.formatRows()).containsExactly(":first", ":second", ":third", ":fourth");
+    }
+
+    @Test
+    void concatenatesInTheOrderOfSubquery() {
+        EvaluationDriver driver =
+                startQuery("SELECT (GROUP_CONCAT(?n) AS ?all) { SELECT ?n { :a :p ?n } ORDER BY DESC(?n) }");
+        assertThat(driver.readDocument(":a :p 2, 3, 1 .").finishQuery().formatRows())
+                .containsExactly("\"3 2 1\"");
+    }
+
+    @Test
+    void restrictsGraphsToDatasetClauses() {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?g ?o FROM :d0 FROM NAMED :d1 { { :a :p ?o } UNION { GRAPH ?g { :a :p ?o } } }")
+                .readDocument(":a :p 0 .")
+                .readDocument(":a :p 1 .")
+                .readDocument(":a :p 2 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder("- 0", ":d1 1");
+    }
+
+    @Test
+    void describesResourcesWithTheirBlankNodes() {
+        EvaluationDriver driver = startQuery("DESCRIBE ?s :c { ?s :kind :k }")
+                .readDocument(":a :kind :k ; :p _:x, :b . _:x :q _:y . _:y :q _:x . :b :omitted 1 . :c :r 2 .");
+        assertThat(driver.finishQuery().getRows())
+                .extracting(row -> row.get(1).getLocalName())
+                .containsExactlyInAnyOrder("kind", "p", "p", "q", "q", "r");
+    }
+
+    @Test
+    void treatsPropertyFunctionAsPlainPredicate() {
+        EvaluationDriver driver = startQuery("SELECT ?m { ?list <http://jena.apache.org/ARQ/list#member> ?m }")
+                .readDocument(":a :p (1 2) ; <http://jena.apache.org/ARQ/list#member> 3 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactly("3");
+    }
+}
