@@ -4,25 +4,30 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
-import com.nimbusds.jose.jwk.AsymmetricJWK;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.crypto.RSASSAVerifier;
+import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.credential.NativeCrypto;
 import java.net.http.HttpClient;
+import java.security.Provider;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -39,7 +44,7 @@ final class TokenVerifier {
     private record VerifiedToken(Identity identity, Instant expiresAt) {}
 
     private final Map<String, IssuerKeys> keysByIssuer = new HashMap<>();
-    private final DefaultJWSVerifierFactory verifierFactory = new DefaultJWSVerifierFactory();
+    private final Optional<Provider> nativeProvider = NativeCrypto.findProvider();
     private final List<String> audiences;
     private final Executor workers;
     private final TimeSource time;
@@ -163,8 +168,12 @@ final class TokenVerifier {
 
     private boolean isSignedWith(SignedJWT jwt, JWK key) {
         try {
-            return key instanceof AsymmetricJWK asymmetricKey
-                    && jwt.verify(verifierFactory.createJWSVerifier(jwt.getHeader(), asymmetricKey.toPublicKey()));
+            if (key instanceof ECKey ellipticCurveKey) {
+                ECDSAVerifier verifier = new ECDSAVerifier(ellipticCurveKey);
+                nativeProvider.ifPresent(verifier.getJCAContext()::setProvider);
+                return jwt.verify(verifier);
+            }
+            return key instanceof RSAKey rsaKey && jwt.verify(new RSASSAVerifier(rsaKey));
         } catch (JOSEException unsuitableKey) {
             return false;
         }

@@ -6,8 +6,10 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.auth.Identity;
 import java.util.Objects;
@@ -45,8 +47,7 @@ public final class QueryLauncher {
     public CompletableFuture<QueryHandle> startQuery(
             QueryRequest request, Identity identity, AdmissionController.Permit permit) {
         Caller caller = createCaller(identity, request.podCredential());
-        CompletableFuture<QueryHandle> start = CompletableFuture.supplyAsync(
-                        () -> engine.prepareQuery(request), workers)
+        CompletableFuture<QueryHandle> start = CompletableFuture.supplyAsync(() -> prepareQuery(request), workers)
                 .thenCompose(prepared -> cluster.logStore()
                         .createLog()
                         .thenCompose(log -> engine.startQuery(prepared, log.queryId(), caller, log.log())));
@@ -63,6 +64,7 @@ public final class QueryLauncher {
                         ErrorCode.INVALID_REQUEST,
                         "the query was interrupted and credentials are never stored; POST its podCredential to this URL to resume it");
             }
+            validateCredential(resume.podCredential());
             continuation = log ->
                     engine.resumeQuery(log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
         } else {
@@ -90,6 +92,17 @@ public final class QueryLauncher {
             localQueries.addRunningQuery(new QueryLocation.Local(
                     query, cluster.membership().getSelf().nodeId()));
         });
+    }
+
+    private PreparedQuery prepareQuery(QueryRequest request) {
+        validateCredential(request.podCredential());
+        return engine.prepareQuery(request);
+    }
+
+    private static void validateCredential(@Nullable PodCredential credential) {
+        if (credential != null) {
+            CredentialRegistry.validateCredential(credential);
+        }
     }
 
     private static Caller createCaller(Identity identity, @Nullable PodCredential podCredential) {

@@ -50,7 +50,7 @@ public final class JsonBodies {
     }
 
     /** Decodes a JSON object as {@code type}, or throws {@code invalid_request}. */
-    static <T> T decodeObject(String json, Class<T> type) {
+    public static <T> T decodeObject(String json, Class<T> type) {
         JsonNode tree = parseTree(json);
         if (!tree.isObject()) {
             throw new LtqException(ErrorCode.INVALID_REQUEST, "the request body must be a JSON object");

@@ -1,0 +1,235 @@
+package io.ltq.server;
+
+import io.ltq.api.QueryRequest;
+import io.ltq.cluster.coordinator.CoordinatorClients;
+import io.ltq.cluster.log.BookKeeperLogStore;
+import io.ltq.cluster.membership.ZooKeeperMembership;
+import io.ltq.cluster.peer.ClusterFetcher;
+import io.ltq.cluster.peer.PeerConfig;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.Transports;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.LoadReport;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.directory.ClusterAccess;
+import io.ltq.server.directory.Failures;
+import io.ltq.server.directory.LocalQueries;
+import io.ltq.server.directory.Readiness;
+import io.ltq.server.http.Forwarder;
+import io.ltq.server.http.JsonBodies;
+import io.ltq.server.http.StaticResources;
+import io.ltq.server.operator.HealthEndpoints;
+import io.ltq.server.operator.NodeLoad;
+import io.ltq.server.operator.OperatorEndpoints;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a cluster: creates its parts, connects them, and stops them in order.
+ *
+ * <p>Queries, pod connections and peer connections share one event loop per core. The API, token verification, query
+ * compilation and the parsing of large documents have their own threads, so that none of them waits for another.
+ */
+final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    /** Bounds each step of a shutdown that needs the coordinators or other nodes. */
+    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(4);
+
+    private static final long POLL_INTERVAL_MILLIS = 20;
+    private static final double ENDED_QUERY_HEAP_SHARE = 0.1;
+
+    private final NodeConfig config;
+    private final ResourceStack resources;
+    private final ZooKeeperMembership membership;
+    private final PodFetcher podFetcher;
+    private final BookKeeperLogStore logStore;
+    private final QueryEngine engine;
+    private final AdmissionController admission;
+    private final Readiness readiness;
+    private final QueryService queryService;
+
+    /** Peers ask for the load before the rest of the node exists. */
+    private volatile Supplier<LoadReport> loadSource = () -> LoadReport.NOT_READY;
+
+    private Node(NodeConfig config, ResourceStack resources) throws IOException {
+        this.config = config;
+        this.resources = resources;
+        NodeOptions options = config.options();
+        TimeSource time = TimeSource.SYSTEM;
+        EventLoopGroup group =
+                Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
+        resources.<AutoCloseable>addResource(
+                () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+
+        CoordinatorClients coordinators =
+                new CoordinatorClients(config.coordinators(), config.api().certificates());
+        membership = resources.addResource(new ZooKeeperMembership(
+                config.self(), options.fetch.toPolicy(), options.cluster.toMembershipConfig(), coordinators, time));
+        podFetcher = resources.addResource(
+                new PodFetcher(options.fetch.toConfig(), membership::getPolicy, membership, group, time));
+
+        PeerConfig peerConfig = new PeerConfig(
+                config.api().bindAddress(),
+                config.self().peerPort(),
+                config.api().certificates(),
+                options.cluster.getMaxFlushInterval());
+        ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
+                peerConfig,
+                membership,
+                podFetcher::openSession,
+                () -> loadSource.get().encodeBits(),
+                group,
+                time));
+        Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
+        engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, time, group::next, parsers);
+
+        LOG.info(
+                "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
+        CompletableFuture<Void> joined = membership.joinCluster(podFetcher::stopUnauthorizedSends);
+        CompletableFuture<Void> warmedUp = warmUpEngine(engine, parsers);
+        logStore = resources.addResource(
+                BookKeeperLogStore.start(config.log(), resources.addResource(coordinators.createCurator())));
+        readiness = new Readiness(membership, logStore::isReady);
+        admission = resources.addResource(createAdmission(group, options.targetUtilization, engine, fetcher));
+
+        LocalQueries localQueries = new LocalQueries(
+                options.retention,
+                (long) (ENDED_QUERY_HEAP_SHARE * Runtime.getRuntime().maxMemory()),
+                time);
+        NodeMetrics metrics = resources.addResource(new NodeMetrics());
+        queryService = resources.addResource(new QueryService(
+                new ClusterAccess(membership, logStore, readiness),
+                engine,
+                admission,
+                localQueries,
+                metrics.getRegistry()));
+        bindMetrics(metrics, fetcher, localQueries);
+
+        awaitStartup(CompletableFuture.allOf(joined, warmedUp));
+        startApi(metrics.getRegistry());
+        loadSource = () -> readiness.isReady() ? admission.getLoadReport() : LoadReport.NOT_READY;
+        LOG.info(
+                "Serving the API: node_id={} url={}",
+                config.self().nodeId(),
+                config.self().url());
+    }
+
+    /** Blocks until the node has joined the cluster and serves its API. */
+    static Node start(NodeConfig config) throws IOException {
+        ResourceStack resources = new ResourceStack();
+        try {
+            return new Node(config, resources);
+        } catch (IOException | RuntimeException exception) {
+            resources.close();
+            throw exception;
+        }
+    }
+
+    /** Hands over this node's pods, lets its queries end, leaves the cluster and releases everything. */
+    @Override
+    public void close() {
+        if (readiness.isDraining()) {
+            return;
+        }
+        LOG.info("Draining: node_id={}", config.self().nodeId());
+        try (resources) {
+            readiness.startDraining();
+            CompletableFuture<?> handover = membership.handOverPods();
+            waitUntil(queryService::isIdle, config.options().drainTimeout);
+            queryService.abandonQueries("shutdown");
+            waitUntil(
+                    () -> handover.isDone() && queryService.isIdle() && podFetcher.getOpenDocumentCount() == 0,
+                    SHUTDOWN_STEP_TIMEOUT);
+            waitUntil(membership.leaveCluster()::isDone, SHUTDOWN_STEP_TIMEOUT);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        LOG.info("Stopped: node_id={}", config.self().nodeId());
+    }
+
+    private void bindMetrics(NodeMetrics metrics, ClusterFetcher fetcher, LocalQueries localQueries) {
+        metrics.bindQueries(engine, localQueries);
+        metrics.bindAdmission(admission, readiness);
+        metrics.bindFetchers(podFetcher, fetcher);
+        metrics.bindMembership(membership);
+        metrics.bindLog(logStore);
+    }
+
+    private void startApi(PrometheusMeterRegistry registry) throws IOException {
+        Authenticator authenticator = new Authenticator(
+                config.auth(), resources.addPool(ThreadPools.createCpuPool("ltq-auth")), TimeSource.SYSTEM);
+        ApiServer server = resources.addResource(new ApiServer(config.api(), registry));
+        Forwarder forwarder =
+                new Forwarder(server.getVertx(), membership, config.api().certificates());
+        server.listen(queryService
+                .createRoutes(server.getVertx(), authenticator, forwarder)
+                .andThen(
+                        new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
+                .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
+                .andThen(new StaticResources()::addRoutes));
+    }
+
+    private NodeLoad getLoad() {
+        LoadReport report = admission.getLoadReport();
+        return new NodeLoad(
+                readiness.isReady(),
+                engine.getStatistics().getRunningQueryCount(),
+                report.utilization(),
+                report.pressure(),
+                podFetcher.getHottestPods(OperatorEndpoints.HOTTEST_POD_COUNT));
+    }
+
+    private static AdmissionController createAdmission(
+            EventLoopGroup group, double targetUtilization, QueryEngine engine, ClusterFetcher fetcher) {
+        List<EventExecutor> eventLoops =
+                StreamSupport.stream(group.spliterator(), false).toList();
+        return new AdmissionController(
+                eventLoops,
+                targetUtilization,
+                () -> (double) engine.getStatistics().getRetainedBytes() / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
+                () -> fetcher.getPeerLoads().entrySet().stream()
+                        .collect(
+                                Collectors.toMap(Map.Entry::getKey, entry -> LoadReport.decodeBits(entry.getValue()))));
+    }
+
+    /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */
+    private static CompletableFuture<Void> warmUpEngine(QueryEngine engine, Executor executor) {
+        String request = "{\"query\":\"SELECT * { <https://pod.invalid/> ?p ?o FILTER(?o > 0) } ORDER BY ?o\"}";
+        return CompletableFuture.runAsync(
+                () -> engine.prepareQuery(JsonBodies.decodeObject(request, QueryRequest.class)), executor);
+    }
+
+    private static void awaitStartup(CompletableFuture<Void> startup) throws IOException {
+        try {
+            startup.join();
+        } catch (CompletionException exception) {
+            throw new IOException(Failures.unwrapFailure(exception).getMessage(), exception);
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+}

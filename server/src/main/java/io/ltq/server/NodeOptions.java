@@ -1,0 +1,128 @@
+package io.ltq.server;
+
+import io.ltq.cluster.ClusterOptions;
+import io.ltq.cluster.log.LogStoreConfig;
+import io.ltq.fetch.FetchOptions;
+import io.ltq.server.auth.AuthConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** The options that are the same on every node of a cluster, as a picocli mixin. */
+public final class NodeOptions {
+    @Mixin
+    final FetchOptions fetch = new FetchOptions();
+
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--issuer",
+            paramLabel = "URL",
+            split = ",",
+            description = "A trusted OpenID issuer of client tokens. Without one, every query is anonymous.")
+    List<String> issuers = new ArrayList<>();
+
+    @Option(
+            names = "--audience",
+            paramLabel = "AUD",
+            split = ",",
+            description = "Accept only tokens whose aud claim names one of these audiences.")
+    List<String> audiences = new ArrayList<>();
+
+    @Option(
+            names = "--allow-anonymous",
+            description = "Accept queries without a token although an issuer is configured.")
+    boolean allowAnonymous;
+
+    @Option(
+            names = "--operator",
+            paramLabel = "'ISSUER SUBJECT'",
+            split = ",",
+            description =
+                    "A user, by issuer and WebID or subject, who may read the cluster's status and change its policy.")
+    List<String> operators = new ArrayList<>();
+
+    @Option(
+            names = "--operator-token-file",
+            paramLabel = "FILE",
+            description = "A file with a secret bearer token that grants the same rights as --operator.")
+    @Nullable
+    Path operatorTokenFile;
+
+    @Option(
+            names = "--cors-origin",
+            paramLabel = "ORIGIN",
+            split = ",",
+            description = "An origin whose pages may call the API, or * for all.")
+    List<String> corsOrigins = new ArrayList<>();
+
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long the results of an ended query stay readable (default: 5m).")
+    Duration retention = LogStoreConfig.DEFAULT_RETENTION;
+
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "How long running queries may take to end after SIGTERM (default: 15s).")
+    Duration drainTimeout = Duration.ofSeconds(15);
+
+    @Option(
+            names = "--target-utilization",
+            paramLabel = "SHARE",
+            description = "The share of the CPU that admitted queries may use on average (default: 0.9).")
+    double targetUtilization = 0.9;
+
+    /** Returns the arguments that give a node these options, in any working directory. */
+    public List<String> toArguments() {
+        CommandSpec defaults = CommandSpec.forAnnotatedObject(new NodeOptions());
+        List<String> arguments = new ArrayList<>();
+        for (OptionSpec option : CommandSpec.forAnnotatedObject(this).options()) {
+            String name = option.longestName();
+            Object value = option.getValue();
+            if (value != null && !value.equals(defaults.findOption(name).getValue())) {
+                Collection<?> values = value instanceof Collection<?> collection ? collection : List.of(value);
+                values.forEach(element -> arguments.add(name + "=" + formatValue(element)));
+            }
+        }
+        return arguments;
+    }
+
+    AuthConfig toAuthConfig() {
+        return new AuthConfig(
+                issuers,
+                audiences,
+                allowAnonymous,
+                operators,
+                operatorTokenFile == null ? null : readToken(operatorTokenFile));
+    }
+
+    private static String readToken(Path file) {
+        try {
+            return Files.readString(file).replace("\uFEFF", "").strip();
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(
+                    "cannot read --operator-token-file " + file + ": " + exception, exception);
+        }
+    }
+
+    private static String formatValue(Object value) {
+        if (value instanceof Duration duration) {
+            return duration.toMillis() + "ms";
+        }
+        return value instanceof Path path ? path.toAbsolutePath().toString() : value.toString();
+    }
+}

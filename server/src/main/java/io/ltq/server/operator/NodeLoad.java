@@ -1,0 +1,14 @@
+package io.ltq.server.operator;
+
+import io.ltq.fetch.PodLoad;
+import java.util.List;
+
+/**
+ * The body of {@code GET /v1/node}.
+ *
+ * @param utilization the used share of the node's CPU
+ * @param pressure the used share of the node's scarcest admission limit
+ * @param hottestPods the pods in most demand among those that this node owns
+ */
+public record NodeLoad(
+        boolean ready, long runningQueryCount, float utilization, float pressure, List<PodLoad> hottestPods) {}

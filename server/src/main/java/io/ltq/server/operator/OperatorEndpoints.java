@@ -1,0 +1,139 @@
+package io.ltq.server.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
+import io.ltq.api.LtqException;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.log.BookKeeperLogStore;
+import io.ltq.cluster.log.ReplicationReport;
+import io.ltq.cluster.membership.ZooKeeperMembership;
+import io.ltq.cluster.membership.view.VersionedPolicy;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PodLoad;
+import io.ltq.server.auth.Authenticator;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.Forwarder;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the cluster's status and its fetch policy. They name pods and origins, so only operators may call them. */
+public final class OperatorEndpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
+    public static final int HOTTEST_POD_COUNT = 10;
+
+    /** A {@link VersionedPolicy} whose missing fields can be told from defaults. */
+    record PolicyUpdate(@Nullable Integer version, @Nullable FetchPolicy policy) {}
+
+    private final Authenticator authenticator;
+    private final ZooKeeperMembership membership;
+    private final BookKeeperLogStore logStore;
+    private final Forwarder forwarder;
+    private final Supplier<NodeLoad> localLoad;
+
+    public OperatorEndpoints(
+            Authenticator authenticator,
+            ZooKeeperMembership membership,
+            BookKeeperLogStore logStore,
+            Forwarder forwarder,
+            Supplier<NodeLoad> localLoad) {
+        this.authenticator = authenticator;
+        this.membership = membership;
+        this.logStore = logStore;
+        this.forwarder = forwarder;
+        this.localLoad = localLoad;
+    }
+
+    public void addRoutes(Router router) {
+        router.get("/v1/node").handler(restrictToOperators(call -> call.sendJson(localLoad.get())));
+        router.get("/v1/cluster").handler(restrictToOperators(this::sendClusterStatus));
+        router.get("/v1/cluster/policy")
+                .handler(restrictToOperators(call -> call.sendJson(membership.getVersionedPolicy())));
+        router.put("/v1/cluster/policy").handler(restrictToOperators(this::updatePolicy));
+    }
+
+    private Handler<RoutingContext> restrictToOperators(ApiCall.Endpoint endpoint) {
+        return ApiCall.createHandler(
+                call -> call.adaptFuture(authenticator.authenticateOperator(call.getAuthorization()))
+                        .compose(operator -> endpoint.serveCall(call)));
+    }
+
+    private Future<?> sendClusterStatus(ApiCall call) {
+        List<Member> members = membership.getMembers().stream()
+                .sorted(Comparator.comparing(Member::nodeId))
+                .toList();
+        return call.adaptFuture(logStore.reportReplication()).compose(replication -> {
+            List<Future<ClusterStatus.NodeStatus>> nodes = members.stream()
+                    .map(member -> fetchNodeStatus(call, member, replication))
+                    .toList();
+            return Future.all(nodes).compose(all -> call.sendJson(createClusterStatus(all.list(), replication)));
+        });
+    }
+
+    private Future<ClusterStatus.NodeStatus> fetchNodeStatus(
+            ApiCall call, Member member, ReplicationReport replication) {
+        return forwarder
+                .fetchBody(call, member, "/v1/node")
+                .map(OperatorEndpoints::decodeNodeLoad)
+                .otherwiseEmpty()
+                .map(load -> new ClusterStatus.NodeStatus(
+                        member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), load));
+    }
+
+    private static NodeLoad decodeNodeLoad(Buffer body) {
+        try {
+            return Json.MAPPER.readValue(body.getBytes(), NodeLoad.class);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static ClusterStatus createClusterStatus(
+            List<ClusterStatus.NodeStatus> nodes, ReplicationReport replication) {
+        List<PodLoad> hottestPods = nodes.stream()
+                .flatMap(node -> node.load() == null ? Stream.empty() : node.load().hottestPods().stream())
+                .sorted(Comparator.comparingInt(PodLoad::demandPerSecond).reversed())
+                .limit(HOTTEST_POD_COUNT)
+                .toList();
+        return new ClusterStatus(
+                nodes, hottestPods, replication.ledgerCount(), replication.underReplicatedLedgerCount());
+    }
+
+    private Future<?> updatePolicy(ApiCall call) {
+        PolicyUpdate update = call.decodeJson(PolicyUpdate.class);
+        Integer version = update.version();
+        FetchPolicy policy = update.policy();
+        if (version == null
+                || policy == null
+                || call.decodeJson(JsonNode.class).path("policy").size()
+                        != FetchPolicy.class.getRecordComponents().length) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
+        }
+        try {
+            return call.adaptFuture(membership.updatePolicy(version, policy)).compose(updated -> {
+                if (!updated) {
+                    throw new LtqException(
+                            ErrorCode.VERSION_CONFLICT,
+                            "version " + version + " is not the current version; GET the policy again");
+                }
+                LOG.info("Fetch policy changed: version={}", version + 1);
+                return call.sendJson(new VersionedPolicy(version + 1, policy));
+            });
+        } catch (IllegalArgumentException exception) {
+            throw new LtqException(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage()), exception);
+        }
+    }
+}
