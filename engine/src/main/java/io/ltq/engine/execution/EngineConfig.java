@@ -25,8 +25,8 @@ public record EngineConfig(
             256L << 20,
             LinkPriority.FAIR_SHARE);
 
-    /** About twice what a query retains after going through a hub of 200,000 links with the default budget. */
-    private static final long BYTES_PER_EXPANSION_PERMIT = 128L << 20;
+    /** Over twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */
+    private static final long BYTES_PER_EXPANSION_PERMIT = 192L << 20;
 
     public EngineConfig {
         requirePositive("maxQueryMemoryBytes", maxQueryMemoryBytes);

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #wakeUp} is thread-safe; the other methods are called from a slice.
  */
 final class SliceScheduler {
+    /** Without it, a deadline that a fault has paused just before its expiry would make the timer fire continuously. */
+    private static final long MIN_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final ScheduledExecutorService executor;
     private final TimeSource timeSource;
     private final BooleanSupplier slice;
@@ -55,13 +58,14 @@ final class SliceScheduler {
         }
     }
 
-    /** Ensures that a slice starts at {@code atNanos} or earlier. There is one timer, set to the earliest time. */
+    /** Ensures that a slice starts by about {@code atNanos}. There is one timer, set to the earliest time. */
     void wakeUpAt(long atNanos) {
         if (timer == null || hasTimerFired || atNanos - timerAtNanos < 0) {
             cancelTimer();
             hasTimerFired = false;
             timerAtNanos = atNanos;
-            timer = executor.schedule(this::fireTimer, atNanos - timeSource.getNanos(), TimeUnit.NANOSECONDS);
+            long delayNanos = Math.max(atNanos - timeSource.getNanos(), MIN_TIMER_DELAY_NANOS);
+            timer = executor.schedule(this::fireTimer, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -10,9 +10,9 @@ public enum LinkPriority {
     /** Deepest link first, round-robin between the documents that supplied links, with a reserve against hubs. */
     FAIR_SHARE,
     /**
-     * As {@link #FAIR_SHARE}, but links next to documents that supported rows go first. Off, because which documents
-     * are read then depends on the data, and queries whose rows wait for the end give it no signal; turn it on where
-     * budgets are tight and rows cluster in few pods. See journal/link-priority.md.
+     * As {@link #FAIR_SHARE}, but links next to documents that supported rows go first. Off, because it gained no
+     * rows: a pod's links are mostly requested before its first row exists. Turn it on only to measure a workload with
+     * long chains inside a pod. See journal/link-priority.md.
      */
     RESULT_YIELD
 }

@@ -31,7 +31,9 @@ public final class DocumentLoader {
     private static final int PARSED_BYTES_PER_STEP = 32;
     private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
 
-    private record IndexRequest(int documentIndex, SourceDocument source, DocumentOutcome.Read outcome) {}
+    /** A body that waits for its index or a context; {@code chargedBytes} of it count toward the query's memory. */
+    private record IndexRequest(
+            int documentIndex, SourceDocument source, DocumentOutcome.Read outcome, int chargedBytes) {}
 
     private final TermDictionary dictionary;
     private final DocumentIndexCache indexCache;
@@ -46,6 +48,7 @@ public final class DocumentLoader {
     private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
     private String lastInlineContentType = "";
     private long parsedBytes;
+    private long unindexedBytes;
 
     /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, whenever {@link #hasWork} becomes true. */
     public DocumentLoader(
@@ -103,7 +106,7 @@ public final class DocumentLoader {
     }
 
     public long getRetainedBytes() {
-        return contexts.getRetainedBytes() + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
+        return unindexedBytes + contexts.getRetainedBytes() + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
     }
 
     /** Withdraws the open requests. The listener receives nothing more. */
@@ -133,7 +136,10 @@ public final class DocumentLoader {
         DocumentOutcome.Read outcome =
                 new DocumentOutcome.Read(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
         if (source.body().length >= IndexedDocument.MIN_BODY_BYTES || isJsonLd(source.contentType())) {
-            indexDocument(new IndexRequest(documentIndex, source, outcome), 0);
+            // A single waiting body is mostly a hub's, shared by many queries, so only a backlog is charged in full.
+            int chargedBytes = unindexedBytes == 0 ? IndexedDocument.MIN_BODY_BYTES : source.body().length;
+            unindexedBytes += chargedBytes;
+            indexDocument(new IndexRequest(documentIndex, source, outcome, chargedBytes), 0);
             return;
         }
         parsedBytes += source.body().length;
@@ -156,15 +162,22 @@ public final class DocumentLoader {
     }
 
     private void acceptIndex(IndexRequest request, IndexedDocument document, int contextCount) {
-        ParseResult result = document.getParseResult();
-        if (result instanceof ParseResult.Parsed) {
-            indexReader.readDocument(request.documentIndex(), request.outcome(), document);
-        } else if (result instanceof ParseResult.NeedsContext needed && contextCount < MAX_CONTEXTS_PER_DOCUMENT) {
+        if (document.getParseResult() instanceof ParseResult.NeedsContext needed
+                && contextCount < MAX_CONTEXTS_PER_DOCUMENT) {
             Runnable retry = () -> indexDocument(request, contextCount + 1);
-            Runnable fail = () -> listener.onDocumentFailed(request.documentIndex(), result);
+            Runnable fail = () -> finishIndexing(request, document);
             contexts.loadContext(needed.url()).thenAccept(isLoaded -> completions.execute(isLoaded ? retry : fail));
         } else {
-            listener.onDocumentFailed(request.documentIndex(), result);
+            finishIndexing(request, document);
+        }
+    }
+
+    private void finishIndexing(IndexRequest request, IndexedDocument document) {
+        unindexedBytes -= request.chargedBytes();
+        if (document.getParseResult() instanceof ParseResult.Parsed) {
+            indexReader.readDocument(request.documentIndex(), request.outcome(), document);
+        } else {
+            listener.onDocumentFailed(request.documentIndex(), document.getParseResult());
         }
     }
 
