@@ -23,6 +23,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulator implements AutoCloseable {
     private static final int EPHEMERAL_ORIGIN_COUNT = 16;
+
+    /** A client that pauses in the middle of a request must not block the issuer for all others. */
+    private final ExecutorService controlThreads = Executors.newCachedThreadPool();
 
     private final PodServer podServer;
     private final HttpServer controlServer;
@@ -94,11 +99,15 @@ public final class Simulator implements AutoCloseable {
         List<Integer> watchedPods = Stream.concat(
                         settings.watchedPods().stream(), Stream.of(World.CELEBRITY_POD, World.HUB_POD))
                 .toList();
-        return new Simulator(
+        Simulator simulator = new Simulator(
                 layout -> new World(world, layout),
                 settings.withWatchedPods(watchedPods),
                 assignment,
                 assignment.resolveBindAddress(world.hasVariant(Variant.ORIGIN_PER_POD)));
+        if (assignment.getOriginIndexes().contains(assignment.layout().getOriginIndex(World.HUB_POD))) {
+            simulator.getWorld().preloadHubProfile();
+        }
+        return simulator;
     }
 
     /** Serves the files of a directory. The assignment must have exactly one origin. */
@@ -156,6 +165,7 @@ public final class Simulator implements AutoCloseable {
     @Override
     public void close() throws IOException {
         controlServer.stop(0);
+        controlThreads.shutdown();
         podServer.close();
     }
 

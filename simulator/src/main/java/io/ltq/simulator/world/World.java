@@ -66,6 +66,11 @@ public final class World implements PodContent {
         return DocumentKind.PROFILE.createKey(user, 0);
     }
 
+    /** Generates the hub's profile now, so that its first request does not stall an event loop. */
+    public void preloadHubProfile() {
+        getHubProfileBody();
+    }
+
     /** Returns the first of 16 million public pages, each of which links to its successor with {@code sn:next}. */
     public String getEndlessPageUrl(int pod) {
         return getUrl(DocumentKind.ENDLESS_PAGE.createKey(pod, 0));
