@@ -1,5 +1,7 @@
 package io.ltq.cluster.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ltq.cluster.ClusterCertificates;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -7,7 +9,9 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.curator.framework.CuratorFramework;
 
 /** Three coordinators on loopback in this process. */
 public final class LocalEnsemble implements AutoCloseable {
@@ -43,6 +47,13 @@ public final class LocalEnsemble implements AutoCloseable {
     public void startMember(int index) throws IOException {
         members[index] = Coordinator.start(
                 new CoordinatorConfig(getDataDirectory(index), addresses, index, certificates, false));
+    }
+
+    public void waitUntilServing(int index) throws InterruptedException {
+        try (CuratorFramework client =
+                new CoordinatorClients(List.of(addresses.get(index)), certificates).createCurator()) {
+            assertThat(client.blockUntilConnected(1, TimeUnit.MINUTES)).isTrue();
+        }
     }
 
     public void stopMember(int index) {

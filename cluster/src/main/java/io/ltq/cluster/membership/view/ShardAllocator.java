@@ -29,16 +29,22 @@ final class ShardAllocator {
 
     private static final int NO_ID = -1;
 
+    private final Layout layout;
     private final List<Candidate> presentOwners;
     private final List<Candidate> futureOwners;
 
     ShardAllocator(Layout layout) {
+        this.layout = layout;
         List<Candidate> all = layout.registrations().stream()
                 .map(registration -> new Candidate(
                         registration, hashNodeId(registration.member().nodeId())))
                 .toList();
         futureOwners = selectOwners(all, MemberState.JOINING, all);
         presentOwners = selectOwners(all, MemberState.LEAVING, futureOwners);
+    }
+
+    Layout getLayout() {
+        return layout;
     }
 
     /** Returns null if the layout has no member. */

@@ -1,0 +1,220 @@
+package io.ltq.cluster.membership;
+
+import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ltq.cluster.membership.view.PermitTable;
+import io.ltq.cluster.membership.view.VersionedPolicy;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.SendAuthority;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Single faults on a simulated clock. The cluster itself checks the pod limit at every arrival. */
+class MembershipProtocolTest {
+    private static final FetchPolicy OTHER_POLICY = SimulatedCluster.createPolicy("other");
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
+    private final Simulation simulation = cluster.getSimulation();
+
+    @Test
+    void killedOwnerIsReplacedAboutTwoSecondsAfterItsLastRenewal() {
+        cluster.getNode(2).kill();
+
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1850), ofMillis(2150));
+        assertThat(cluster.listMemberIndexes()).containsExactly(0, 1, 3, 4);
+    }
+
+    @Test
+    void permitIsHeldBackUntilPausedOwnerRejoins() {
+        cluster.getNode(2).pauseProcess(ofSeconds(10));
+
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1850), ofMillis(2150));
+        simulation.runFor(ofSeconds(7));
+        assertThat(cluster.getMinPermitCount()).isEqualTo(9);
+
+        cluster.runUntilSettled();
+        assertThat(cluster.getNode(2).getProtocol().getStatistics().rejoinCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void holdbackIsBoundedInCountAndDuration() {
+        SimulatedCluster shrinking = new SimulatedCluster(1, 20, MembershipConfig.DEFAULT);
+        for (int index = 1; index < 20; index++) {
+            shrinking.getNode(index).kill();
+            shrinking.getSimulation().runFor(ofSeconds(3));
+        }
+        assertThat(shrinking.getMinPermitCount()).isEqualTo(6);
+
+        shrinking.getSimulation().runFor(PermitTable.MAX_HOLDBACK_DURATION);
+        assertThat(shrinking.getMinPermitCount()).isEqualTo(10);
+    }
+
+    @Test
+    void standbyServesKilledOwnersPodsAsSoonAsItIsRemoved() {
+        SimulatedCluster withStandby =
+                new SimulatedCluster(1, 5, new MembershipConfig(ofMillis(500), ofMillis(1500), 3));
+        assertThat(withStandby.getMinPermitCount()).isEqualTo(7);
+
+        withStandby.getNode(2).kill();
+
+        assertThat(measureFailover(withStandby)).isLessThan(ofMillis(800));
+        assertThat(withStandby.getMinPermitCount()).isPositive();
+    }
+
+    @Test
+    void joinAndDrainDoNotInterruptAnyPod() {
+        SimulatedNode joining = cluster.startNode(5, POLICY);
+        assertThat(measureTimeBelowHalfRate(ofSeconds(5))).isLessThan(ofMillis(150));
+        assertThat(joining.getJoinFuture()).isCompleted();
+
+        MembershipProtocol leaving = cluster.getNode(0).getProtocol();
+        CompletableFuture<Void> left = leaving.handOverPods().thenCompose(drained -> leaving.leaveCluster());
+        assertThat(measureTimeBelowHalfRate(ofSeconds(5))).isLessThan(ofMillis(150));
+        assertThat(left).isCompleted();
+        assertThat(cluster.getMinPermitCount()).isEqualTo(10);
+    }
+
+    @Test
+    void podsAreServedWhileAllNodesDrain() {
+        CompletableFuture<?>[] drains = cluster.listRunningNodes().stream()
+                .map(node -> node.getProtocol().handOverPods())
+                .toArray(CompletableFuture[]::new);
+
+        simulation.runFor(ofSeconds(5));
+
+        assertThat(CompletableFuture.allOf(drains)).isCompleted();
+        assertThat(cluster.getMinPermitCount()).isEqualTo(10);
+    }
+
+    @Test
+    void electionPausesFetchingAndRemovesNobody() {
+        int viewVersion = cluster.getCoordinator().getView().version();
+        for (int index = 0; index < 5; index++) {
+            cluster.getNode(index).disconnectFromCoordinator(ofMillis(6000 + 600L * index));
+        }
+
+        simulation.runFor(ofSeconds(1));
+        assertThat(cluster.getMinPermitCount()).isZero();
+        cluster.runUntilSettled();
+
+        assertThat(cluster.getCoordinator().getView().version()).isEqualTo(viewVersion);
+    }
+
+    @Test
+    void nodeThatPeersCannotReachIsRemovedUntilThePartitionHeals() {
+        cluster.partitionPeers((source, target) -> source == 0 || target == 0, ofSeconds(20));
+
+        simulation.runFor(ofSeconds(19));
+        assertThat(cluster.listMemberIndexes()).containsExactly(1, 2, 3, 4);
+        assertThat(cluster.getMinPermitCount()).isEqualTo(9);
+
+        cluster.runUntilSettled();
+        assertThat(cluster.getNode(0).getProtocol().getStatistics().rejoinCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void splitClusterKeepsItsLargerSide() {
+        cluster.partitionPeers((source, target) -> (source < 2) != (target < 2), ofSeconds(20));
+
+        simulation.runFor(ofSeconds(10));
+
+        assertThat(cluster.listMemberIndexes()).containsExactly(2, 3, 4);
+    }
+
+    @Test
+    void nodesRegisterAgainAfterCoordinatorLostItsData() {
+        cluster.getCoordinator().eraseData();
+
+        cluster.runUntilSettled();
+
+        assertThat(cluster.listMemberIndexes()).hasSize(5);
+    }
+
+    @Test
+    void policyUpdateIsCompareAndSetAndSurvivesRestartWithOldOptions() {
+        CompletableFuture<Boolean> first = cluster.getNode(1).getProtocol().updatePolicy(1, OTHER_POLICY);
+        CompletableFuture<Boolean> second =
+                cluster.getNode(1).getProtocol().updatePolicy(1, SimulatedCluster.createPolicy("third"));
+        simulation.runFor(ofSeconds(1));
+        assertThat(first).isCompletedWithValue(true);
+        assertThat(second).isCompletedWithValue(false);
+
+        restartAllNodes(POLICY);
+
+        assertThat(cluster.getCoordinator().getView().policy()).isEqualTo(new VersionedPolicy(2, OTHER_POLICY));
+    }
+
+    @Test
+    void restartedClusterAdoptsNewOptions() {
+        restartAllNodes(OTHER_POLICY);
+        assertThat(cluster.getCoordinator().getView().policy()).isEqualTo(new VersionedPolicy(2, OTHER_POLICY));
+
+        restartAllNodes(POLICY);
+        assertThat(cluster.getCoordinator().getView().policy()).isEqualTo(new VersionedPolicy(3, POLICY));
+    }
+
+    @Test
+    void runningClusterRefusesOtherOptionsAndDuplicateNodeId() {
+        SimulatedNode otherOptions = cluster.startNode(5, OTHER_POLICY);
+        SimulatedNode duplicate = cluster.startNode(6, "node-1", POLICY);
+
+        simulation.runFor(ofSeconds(2));
+
+        assertThatThrownBy(() -> otherOptions.getJoinFuture().getNow(null))
+                .hasMessageContaining("differ from the running cluster's");
+        assertThatThrownBy(() -> duplicate.getJoinFuture().getNow(null)).hasMessageContaining("node-1 is in use");
+        assertThat(cluster.listMemberIndexes()).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void sixtyNodesShareShardsEvenlyAndLoadTheCoordinatorLinearly() {
+        SimulatedCluster large = new SimulatedCluster(1, 60, MembershipConfig.DEFAULT);
+        SimulatedCoordinator coordinator = large.getCoordinator();
+        large.getSimulation().runFor(ofSeconds(1));
+        long writeCount = coordinator.getWriteCount();
+        long readCount = coordinator.getHeartbeatReadCount();
+
+        large.getSimulation().runFor(ofSeconds(1));
+
+        assertThat(coordinator.getWriteCount() - writeCount).isLessThanOrEqualTo(60 * 8);
+        assertThat(coordinator.getHeartbeatReadCount() - readCount).isLessThanOrEqualTo(60 * 8 * 3);
+        PermitTable table = large.getNode(0).getProtocol().getAuthority().getTable();
+        Collection<Long> shardCounts = IntStream.range(0, SendAuthority.SHARD_COUNT)
+                .boxed()
+                .collect(Collectors.groupingBy(table::getOwner, Collectors.counting()))
+                .values();
+        assertThat(shardCounts)
+                .hasSize(60)
+                .allSatisfy(count -> assertThat(count).isBetween(980L, 1200L));
+    }
+
+    private static Duration measureFailover(SimulatedCluster failing) {
+        return failing.getSimulation().runUntil(() -> failing.getMinPermitCount() > 0);
+    }
+
+    /** The simulated store has no watches, so a new view takes up to one renewal interval to reach a node. */
+    private Duration measureTimeBelowHalfRate(Duration period) {
+        Duration step = ofMillis(5);
+        Duration total = Duration.ZERO;
+        for (long count = period.dividedBy(step); count > 0; count--) {
+            simulation.runFor(step);
+            total = cluster.getMinPermitCount() < 5 ? total.plus(step) : total;
+        }
+        return total;
+    }
+
+    private void restartAllNodes(FetchPolicy policy) {
+        IntStream.range(0, 5).forEach(index -> cluster.startNode(index, policy));
+        cluster.runUntilSettled();
+    }
+}

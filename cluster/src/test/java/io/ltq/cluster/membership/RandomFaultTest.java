@@ -1,0 +1,78 @@
+package io.ltq.cluster.membership;
+
+import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Checks the pod limit through overlapping random faults, and that the cluster fully recovers afterwards. */
+class RandomFaultTest {
+    private static final int FAULT_COUNT = 40;
+
+    @Test
+    void keepsPodLimitAndRecovers() {
+        LongStream.range(0, 40).forEach(RandomFaultTest::runFaults);
+    }
+
+    @Test
+    @Tag("slow")
+    void keepsPodLimitAndRecoversWithManySeeds() {
+        LongStream.range(40, Long.getLong("ltq.seedCount", 600)).parallel().forEach(RandomFaultTest::runFaults);
+    }
+
+    private static void runFaults(long seed) {
+        int nodeCount = 2 + (int) (seed % 5);
+        MembershipConfig defaults = MembershipConfig.DEFAULT;
+        SimulatedCluster cluster = new SimulatedCluster(
+                seed,
+                nodeCount,
+                new MembershipConfig(defaults.lease(), defaults.removalTimeout(), seed % 4 == 0 ? 3 : 0));
+        Simulation simulation = cluster.getSimulation();
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            injectFault(cluster, simulation.getRandom().nextInt(nodeCount));
+            simulation.runFor(simulation.drawDuration(simulation.getRandom().nextBoolean() ? 300 : 5000));
+        }
+        cluster.getCoordinator().setMaxDelayMillis(3);
+        simulation.runFor(Duration.ofSeconds(20));
+        for (int index = 0; index < nodeCount; index++) {
+            if (cluster.getNode(index).isKilled()) {
+                cluster.startNode(index, POLICY);
+            }
+        }
+
+        cluster.runUntilSettled();
+
+        assertThat(cluster.listMemberIndexes()).as("seed %d", seed).hasSize(nodeCount);
+    }
+
+    private static void injectFault(SimulatedCluster cluster, int index) {
+        Random random = cluster.getSimulation().getRandom();
+        SimulatedNode node = cluster.getNode(index);
+        MembershipProtocol protocol = node.getProtocol();
+        Duration duration = cluster.getSimulation().drawDuration(8000);
+        switch (node.isKilled() ? 0 : random.nextInt(11)) {
+            case 0 -> cluster.startNode(index, POLICY);
+            case 1 -> node.kill();
+            case 2 -> node.pauseProcess(duration);
+            case 3 -> node.pauseEventLoops(duration);
+            case 4 -> node.disconnectFromCoordinator(duration);
+            case 5 ->
+                cluster.listRunningNodes().forEach(other -> other.disconnectFromCoordinator(duration.dividedBy(2)));
+            case 6 -> cluster.partitionPeers((source, target) -> target == index, duration);
+            case 7 ->
+                node.runTask(() -> protocol.handOverPods()
+                        .thenCompose(drained -> protocol.leaveCluster())
+                        .thenRun(node::kill));
+            case 8 -> node.runTask(() -> protocol.leaveCluster().thenRun(node::kill));
+            case 9 -> cluster.getCoordinator().setMaxDelayMillis(random.nextBoolean() ? 3 : 300);
+            default ->
+                node.runTask(() -> protocol.updatePolicy(
+                        cluster.getCoordinator().getView().policy().version(),
+                        SimulatedCluster.createPolicy("p" + random.nextInt(100))));
+        }
+    }
+}

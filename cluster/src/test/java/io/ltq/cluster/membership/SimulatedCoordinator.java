@@ -1,0 +1,126 @@
+package io.ltq.cluster.membership;
+
+import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.fetch.FetchPolicy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** An in-memory store whose requests and responses are delayed, reordered and, for a disconnected client, lost. */
+final class SimulatedCoordinator {
+    private final Simulation simulation;
+    private final Map<Integer, StoredHeartbeat> heartbeats = new HashMap<>();
+    private ClusterView view;
+    private int maxDelayMillis = 3;
+    private long heartbeatReadCount;
+    private long writeCount;
+
+    SimulatedCoordinator(Simulation simulation, FetchPolicy policy) {
+        this.simulation = simulation;
+        this.view = ClusterView.createEmpty("cluster", policy);
+    }
+
+    ClusterView getView() {
+        return view;
+    }
+
+    long getHeartbeatReadCount() {
+        return heartbeatReadCount;
+    }
+
+    long getWriteCount() {
+        return writeCount;
+    }
+
+    void setMaxDelayMillis(int millis) {
+        maxDelayMillis = millis;
+    }
+
+    void eraseData() {
+        view = ClusterView.createEmpty(
+                "cluster-" + simulation.getNanos(), view.policy().policy());
+        heartbeats.clear();
+    }
+
+    ClusterStore createClient(Executor clientThread, BooleanSupplier connected) {
+        return new Client(clientThread, connected);
+    }
+
+    private boolean isCurrent(ClusterView expected) {
+        return expected.clusterId().equals(view.clusterId()) && expected.version() == view.version();
+    }
+
+    private final class Client implements ClusterStore {
+        private final Executor clientThread;
+        private final BooleanSupplier connected;
+
+        Client(Executor clientThread, BooleanSupplier connected) {
+            this.clientThread = clientThread;
+            this.connected = connected;
+        }
+
+        @Override
+        public CompletableFuture<ClusterView> readView() {
+            return submitOperation(() -> view);
+        }
+
+        @Override
+        public CompletableFuture<Map<Integer, StoredHeartbeat>> readHeartbeats(
+                ClusterView expected, List<Integer> ids) {
+            heartbeatReadCount += ids.size();
+            return submitOperation(() -> ids.stream()
+                    .filter(id -> expected.clusterId().equals(view.clusterId()) && heartbeats.containsKey(id))
+                    .collect(Collectors.toMap(id -> id, heartbeats::get)));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> writeHeartbeat(ClusterView expected, int id, Heartbeat heartbeat) {
+            writeCount++;
+            return submitOperation(() -> isCurrent(expected)
+                    && heartbeats.computeIfPresent(
+                                    id, (key, stored) -> new StoredHeartbeat(stored.version() + 1, heartbeat))
+                            != null);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> replaceView(
+                ClusterView expected, ClusterView next, Map<Integer, Integer> expectedHeartbeatVersions) {
+            writeCount++;
+            return submitOperation(() -> {
+                if (!isCurrent(expected)
+                        || expectedHeartbeatVersions.entrySet().stream()
+                                .anyMatch(
+                                        entry -> heartbeats.get(entry.getKey()).version() != entry.getValue())) {
+                    return false;
+                }
+                view = next;
+                heartbeats.keySet().retainAll(next.listRegistrationIds());
+                next.listRegistrationIds()
+                        .forEach(id -> heartbeats.putIfAbsent(id, new StoredHeartbeat(0, Heartbeat.INITIAL)));
+                return true;
+            });
+        }
+
+        private <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
+            CompletableFuture<T> response = new CompletableFuture<>();
+            transmitMessage(() -> {
+                T result = operation.get();
+                transmitMessage(() -> clientThread.execute(() -> response.complete(result)));
+            });
+            return response;
+        }
+
+        private void transmitMessage(Runnable delivery) {
+            if (connected.getAsBoolean()) {
+                simulation.schedule(simulation.drawDuration(maxDelayMillis), delivery);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.ltq.cluster.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** A local fetcher whose requests the test answers. */
+final class ScriptedFetcher implements LocalFetcher {
+    record Request(FetchContext context, int id, String url, FetchListener listener, IntConsumer returnListener) {
+        void complete(FetchResult result) {
+            listener.onResult(id, result);
+        }
+
+        void returnToExecutor() {
+            returnListener.accept(id);
+        }
+    }
+
+    final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    final AtomicInteger openSessionCount = new AtomicInteger();
+    volatile Consumer<Request> requestHandler = requests::add;
+    volatile long faultDelayNanos;
+
+    Request takeRequest() throws InterruptedException {
+        Request request = requests.poll(PeerTestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        assertThat(request).as("next request").isNotNull();
+        return request;
+    }
+
+    @Override
+    public FetchSession openSession(FetchContext context, FetchListener listener, IntConsumer returnListener) {
+        openSessionCount.incrementAndGet();
+        return new FetchSession() {
+            private final List<Request> batch = new ArrayList<>();
+
+            @Override
+            public void requestDocument(int requestId, String url) {
+                batch.add(new Request(context, requestId, url, listener, returnListener));
+            }
+
+            @Override
+            public void flushRequests() {
+                batch.forEach(requestHandler);
+                batch.clear();
+            }
+
+            @Override
+            public long getFaultDelayNanos() {
+                return faultDelayNanos;
+            }
+
+            @Override
+            public void close() {
+                openSessionCount.decrementAndGet();
+            }
+        };
+    }
+}
