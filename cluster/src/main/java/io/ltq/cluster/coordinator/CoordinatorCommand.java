@@ -64,18 +64,28 @@ public final class CoordinatorCommand implements Callable<Integer> {
                             + " another coordinator is lost; with an old copy of the directory it can lose committed writes.")
     private boolean trustDataDirectory;
 
+    @Option(
+            names = "--metrics-port",
+            paramLabel = "PORT",
+            description = "Serve this process's CPU time at /metrics, in the Prometheus format.")
+    private @Nullable Integer metricsPort;
+
     @Override
     public Integer call() throws IOException {
         if (bootstrap) {
             Coordinator.bootstrap(dataDirectory);
             return 0;
         }
-        Coordinator coordinator = Coordinator.start(new CoordinatorConfig(
+        CoordinatorConfig config = new CoordinatorConfig(
                 dataDirectory,
                 ensemble.stream().map(CoordinatorAddress::parse).toList(),
                 index,
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory),
-                trustDataDirectory));
+                trustDataDirectory);
+        if (metricsPort != null) {
+            CoordinatorMetrics.startServer(config.getAddress().host(), metricsPort);
+        }
+        Coordinator coordinator = Coordinator.start(config);
         Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "ltq-coordinator-shutdown"));
         LOG.info("Coordinator {} of {} listens on {}", index, ensemble, coordinator.getConnectString());
         coordinator.awaitTermination();

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.ltq.cluster.ClusterCertificates;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +55,19 @@ class CoordinatorTest {
     void requiresCertificatesBeyondLoopback() {
         assertThatThrownBy(() -> ClusterCertificates.requireBeyondLoopback("0.0.0.0", null))
                 .hasMessageContaining("mutual TLS is required");
+    }
+
+    @Test
+    void servesCpuTime() throws Exception {
+        HttpServer server = CoordinatorMetrics.startServer("127.0.0.1", 0);
+        try (InputStream body = URI.create(
+                        "http://127.0.0.1:" + server.getAddress().getPort() + "/metrics")
+                .toURL()
+                .openStream()) {
+            assertThat(body).asString(StandardCharsets.UTF_8).matches("process_cpu_time_ns_total [1-9]\\d*\n");
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test

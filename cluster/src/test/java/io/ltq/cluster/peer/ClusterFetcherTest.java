@@ -17,6 +17,7 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -236,7 +237,7 @@ class ClusterFetcherTest {
     @Test
     void closesConnectionWithOtherProtocolVersion() throws Exception {
         startNodes(null);
-        try (Socket socket = new Socket("127.0.0.1", owner.fetcher.getPort())) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), owner.fetcher.getPort())) {
             socket.setSoTimeout((int) TIMEOUT.toMillis());
             DataOutputStream output = new DataOutputStream(socket.getOutputStream());
             output.writeInt(5);
