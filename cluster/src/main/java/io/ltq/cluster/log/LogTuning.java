@@ -16,5 +16,5 @@ import java.util.function.Function;
 record LogTuning(
         Duration commitInterval, Duration absenceTimeout, TimeSource clock, Function<Path, DiskSpace> diskSpaceProbe) {
     static final LogTuning DEFAULT =
-            new LogTuning(Duration.ofMillis(20), Duration.ofSeconds(15), TimeSource.SYSTEM, DiskSpace::measureSpace);
+            new LogTuning(Duration.ofMillis(40), Duration.ofSeconds(15), TimeSource.SYSTEM, DiskSpace::measureSpace);
 }

@@ -9,18 +9,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.DiskSpace;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class DiskFaultTest extends LogClusterTestBase {
     private static final Duration CLOCK_STEP = Duration.ofMillis(800);
+    private static final int JOURNAL_HEADER_BYTES = 512;
 
     @Test
     void keepsRecordsThroughRestartOfAllNodes() throws IOException {
@@ -107,6 +114,25 @@ class DiskFaultTest extends LogClusterTestBase {
     }
 
     @Test
+    void discardsTornEntryAtEndOfJournal() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.startNodes("a");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        LedgerMetadata openLedger = cluster.findFirstLedger(queryId).orElseThrow();
+        cluster.stopNodes("a");
+        // Recreates the state after a crash: the ledger is open, and the journal ends in the header of a further entry.
+        LedgerCatalog catalog = new LedgerCatalog(cluster.getMetadata());
+        Versioned<LedgerMetadata> closedLedger =
+                catalog.findLedger(openLedger.getLedgerId()).orElseThrow();
+        assertThat(catalog.updateLedger(openLedger, closedLedger.getVersion())).isPresent();
+        appendTornJournal("a", openLedger.getLedgerId(), closedLedger.getValue().getLastEntryId() + 1);
+
+        cluster.startNodes("a");
+
+        assertThat(cluster.claimLog("a", queryId).earlierRecords()).containsExactlyElementsOf(RECORDS);
+    }
+
+    @Test
     void writesToOtherBookiesWhileOwnDiskIsFull() throws IOException {
         cluster.startNodes("a", "b");
         cluster.setDiskSpace("c", DiskSpace.EXHAUSTED);
@@ -122,6 +148,16 @@ class DiskFaultTest extends LogClusterTestBase {
         cluster.awaitEnsembleSize("c", 2);
         appendRecords(running, RECORDS.subList(2, 5));
         cluster.assertReadable("a", running.queryId(), RECORDS);
+    }
+
+    private void appendTornJournal(String nodeId, long ledgerId, long entryId) throws IOException {
+        Path journalDirectory = cluster.getDirectory(nodeId).resolve("bookie/journal/current");
+        File lastJournal = Collections.max(List.of(journalDirectory.toFile().listFiles()));
+        ByteBuffer journal =
+                ByteBuffer.allocate(8192).put(Files.readAllBytes(lastJournal.toPath()), 0, JOURNAL_HEADER_BYTES);
+        journal.putInt(1000).putLong(ledgerId).putLong(entryId).putLong(entryId - 1);
+        long nextJournalId = Long.parseLong(lastJournal.getName().replace(".txn", ""), 16) + 1;
+        Files.write(journalDirectory.resolve(Long.toHexString(nextJournalId) + ".txn"), journal.array());
     }
 
     private List<BookieId> getEnsemble(String queryId) {

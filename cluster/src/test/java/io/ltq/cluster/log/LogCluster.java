@@ -43,7 +43,7 @@ final class LogCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
-    private final Coordinator coordinator;
+
     private final CuratorFramework zooKeeper;
     private final Map<String, BookKeeperLogStore> stores = new ConcurrentHashMap<>();
     private final Map<String, Integer> firstPorts = new HashMap<>();
@@ -54,13 +54,23 @@ final class LogCluster implements AutoCloseable {
             LogTuning.DEFAULT.absenceTimeout(),
             new OffsetClock(),
             path -> diskSpaces.getOrDefault(path, DiskSpace.SUFFICIENT));
+    private Coordinator coordinator;
     private int copyCount = LogStoreConfig.DEFAULT_COPY_COUNT;
     private ClusterCertificates certificates;
 
     LogCluster(Path directory) throws IOException, InterruptedException {
         this.directory = directory;
-        coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
+        startCoordinator();
         zooKeeper = new CoordinatorClients(getConnectString(), null).createCurator();
+    }
+
+    void startCoordinator() throws IOException, InterruptedException {
+        coordinator = Coordinator.start(
+                CoordinatorConfig.createStandalone(getDirectory("coordinator"), getFirstPort("coordinator")));
+    }
+
+    void stopCoordinator() {
+        coordinator.close();
     }
 
     String getConnectString() {

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +74,7 @@ class ProcessFaultTest extends LogClusterTestBase {
         appendRecords(log, records.subList(1, 2));
         paused.sendSignal("CONT");
         log.log().close();
+        cluster.advanceClock(Duration.ofSeconds(20));
 
         waitUntil(() -> cluster.findFirstLedger(log.queryId())
                 .orElseThrow()
@@ -97,8 +101,23 @@ class ProcessFaultTest extends LogClusterTestBase {
         queryIds.forEach(queryId -> assertFailure(cluster.getNode("a").findWriter(queryId), ErrorCode.QUERY_NOT_FOUND));
     }
 
-    private WorkloadProcess startProcess(String nodeId) throws IOException {
-        WorkloadProcess process = new WorkloadProcess(cluster, nodeId, QUERIES_PER_SECOND);
+    @Test
+    void reclaimsDiskUnderLoad() throws Exception {
+        for (String nodeId : List.of("a", "b", "c")) {
+            startProcess(nodeId, "-DretentionSeconds=2");
+        }
+        Path storage = cluster.getDirectory("a").resolve("bookie");
+        Path firstEntryLog = storage.resolve("ledgers/current/0.log");
+        waitUntil(() -> Files.exists(firstEntryLog));
+        File[] firstJournals = storage.resolve("journal/current").toFile().listFiles();
+
+        waitUntil(() -> Files.notExists(firstEntryLog));
+
+        assertThat(firstJournals).isNotEmpty().noneMatch(File::exists);
+    }
+
+    private WorkloadProcess startProcess(String nodeId, String... jvmOptions) throws IOException {
+        WorkloadProcess process = new WorkloadProcess(cluster, nodeId, QUERIES_PER_SECOND, jvmOptions);
         processes.add(process);
         return process;
     }

@@ -2,16 +2,14 @@ package io.ltq.cluster.log;
 
 import static io.ltq.cluster.log.LogCluster.appendRecords;
 import static io.ltq.cluster.log.LogCluster.assertFailure;
-import static io.ltq.cluster.log.LogCluster.createRecords;
 import static io.ltq.cluster.log.LogCluster.waitUntil;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
-import java.io.File;
+import io.ltq.cluster.log.maintenance.AssignedLedgers;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,9 +45,8 @@ class RetentionTest extends LogClusterTestBase {
     }
 
     @Test
-    void reclaimsDiskAfterRetentionAndNotBefore() throws IOException {
-        List<byte[]> records = createRecords(80 << 20);
-        WritableLog log = cluster.writeLog("a", records);
+    void deletesLedgerAfterRetentionAndNotBefore() {
+        WritableLog log = cluster.writeLog("a", RECORDS);
         log.log().close();
         cluster.advanceClockUntil(
                 Duration.ofSeconds(2),
@@ -59,20 +56,37 @@ class RetentionTest extends LogClusterTestBase {
                 .getCustomMetadata()
                 .containsKey("verified"));
         cluster.advanceClock(LogCluster.RETENTION.minusMinutes(1));
-        cluster.assertReadable("a", log.queryId(), records);
-        long initialBytes = measureDiskUsage(cluster.getDirectory("a").toFile());
+        Awaitility.await()
+                .during(AssignedLedgers.REFRESH_INTERVAL.plusMillis(200))
+                .atMost(Duration.ofMinutes(1))
+                .dontCatchUncaughtExceptions()
+                .until(() -> cluster.findFirstLedger(log.queryId()).isPresent());
+        cluster.assertReadable("a", log.queryId(), RECORDS);
 
         cluster.advanceClock(Duration.ofMinutes(1));
 
-        waitUntil(() -> measureDiskUsage(cluster.getDirectory("a").toFile()) < initialBytes - (60 << 20));
+        waitUntil(() -> cluster.findFirstLedger(log.queryId()).isEmpty());
         assertFailure(cluster.getNode("a").findWriter(log.queryId()), ErrorCode.QUERY_NOT_FOUND);
     }
 
-    /** Tolerates files that are deleted meanwhile. */
-    private static long measureDiskUsage(File file) {
-        File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Stream.of(children).mapToLong(RetentionTest::measureDiskUsage).sum();
+    @Test
+    void acknowledgesNothingInLedgerThatWasDeletedDuringPause() {
+        WritableLog log = cluster.writeLog("a", RECORDS);
+        // Without a fence on the bookie, only the writer's lease prevents the acknowledgement.
+        cluster.getMetadata()
+                .deleteNode(
+                        "/ledgers/" + QueryId.parseId(log.queryId()).location().ledgerId(), 0);
+        cluster.advanceClock(LogCluster.RETENTION);
+
+        assertFailure(log.log().appendRecord(new byte[1]), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void createsAndAppendsWhileZooKeeperIsDown() throws Exception {
+        cluster.stopCoordinator();
+        WritableLog log = cluster.writeLog("a", RECORDS);
+        cluster.startCoordinator();
+
+        cluster.assertReadable("a", log.queryId(), RECORDS);
     }
 }

@@ -116,6 +116,8 @@ final class EmbeddedBookie implements AutoCloseable {
         configuration.setSkipListSizeLimit(4 * MIB);
         configuration.setEntryLogSizeLimit(32L * MIB);
         configuration.setEntryLogFilePreAllocationEnabled(false);
+        // The default of 512 bytes costs over 100 system calls per entry read.
+        configuration.setReadBufferBytes(32 * 1024);
         configuration.setPageLimit(1024);
         configuration.setOpenFileLimit(256);
         configuration.setGcWaitTime(5000);

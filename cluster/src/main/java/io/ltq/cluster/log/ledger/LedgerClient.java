@@ -75,12 +75,12 @@ public final class LedgerClient implements Closeable {
         configuration.setClientWriteBufferLowWaterMark(MAX_UNSENT_BYTES / 2);
         configuration.setClientWriteBufferHighWaterMark(MAX_UNSENT_BYTES);
 
-        // One silent bookie delays a read by the speculative timeout, and does not delay recovery.
+        // One silent bookie delays a read by the speculative timeout.
         configuration.setReadEntryTimeout(5);
-        configuration.setFirstSpeculativeReadTimeout(40);
+        configuration.setFirstSpeculativeReadTimeout(25);
         configuration.setMaxSpeculativeReadTimeout(400);
-        configuration.setEnableParallelRecoveryRead(true);
-        configuration.setRecoveryReadBatchSize(16);
+        // In a larger batch, a reply for one entry suppresses the speculative reads of the others.
+        configuration.setRecoveryReadBatchSize(1);
         return configuration;
     }
 

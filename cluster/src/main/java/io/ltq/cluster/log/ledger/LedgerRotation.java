@@ -41,6 +41,9 @@ public final class LedgerRotation implements Closeable {
 
     private static final int OPEN_TIMEOUT_SECONDS = 5;
     private static final int CLOSE_TIMEOUT_SECONDS = 2;
+    /** A bookie creates, and never deletes, an index directory for each value of the low 16 bits of a ledger id. */
+    private static final long LEDGER_ID_MASK = 0x7FFF_FFFF_FFFF_0000L;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final LedgerClient client;
@@ -155,7 +158,7 @@ public final class LedgerRotation implements Closeable {
 
     private void rotateLedger(long nowNanos) {
         // A random id needs no coordination, and is not used again even if ZooKeeper's data is reset.
-        long ledgerId = RANDOM.nextLong(Long.MAX_VALUE);
+        long ledgerId = RANDOM.nextLong() & LEDGER_ID_MASK;
         LedgerOwner owner = owners.get();
         // A creation that reports a failure may have taken effect.
         unclosedLedgerIds.add(ledgerId);

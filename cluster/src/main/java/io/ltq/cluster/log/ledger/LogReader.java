@@ -1,5 +1,8 @@
 package io.ltq.cluster.log.ledger;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.ltq.cluster.log.metadata.LogFailures;
 import java.time.Duration;
@@ -12,9 +15,22 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 /** Reads one log from a shared ledger, with or without stopping its writer. Thread-safe; methods block. */
 public final class LogReader {
     /** The time within which a running writer makes the close of a log visible: one paced commit and its confirmation. */
-    private static final Duration CLOSE_VISIBILITY_DELAY = Duration.ofMillis(100);
+    private static final Duration CLOSE_VISIBILITY_DELAY = Duration.ofMillis(150);
+
+    private static final int MAX_CACHED_BYTES = 32 << 20;
+    private static final Duration CACHE_DURATION = Duration.ofSeconds(5);
+
+    private record EntryKey(long ledgerId, int entryId) {}
 
     private final LedgerClient client;
+    /** Confirmed entries, which never change. The queries of a crashed node share most of theirs. */
+    private final AsyncCache<EntryKey, byte[]> entryCache = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .scheduler(Scheduler.systemScheduler())
+            .expireAfterWrite(CACHE_DURATION)
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((EntryKey key, byte[] bytes) -> bytes.length)
+            .buildAsync();
 
     public LogReader(LedgerClient client) {
         this.client = client;
@@ -53,7 +69,7 @@ public final class LogReader {
         return LogFailures.awaitResult("recover ledger " + ledgerId, client.recoverLedger(ledgerId));
     }
 
-    private static SlotScanner createScanner(ReadHandle ledger, LogLocation location) {
+    private SlotScanner createScanner(ReadHandle ledger, LogLocation location) {
         // Of two concurrent recoveries, the one that closes the metadata decides where the ledger ends.
         long lastEntryId =
                 ledger.isClosed() ? ledger.getLedgerMetadata().getLastEntryId() : ledger.getLastAddConfirmed();
@@ -61,18 +77,19 @@ public final class LogReader {
                 entryIds -> readEntries(ledger, entryIds), Math.toIntExact(lastEntryId), location.slot());
     }
 
-    private static List<Entry> readEntries(ReadHandle ledger, int[] entryIds) {
-        return LogFailures.awaitResults(
-                "read ledger " + ledger.getId(),
-                IntStream.of(entryIds)
-                        .mapToObj(entryId -> readEntry(ledger, entryId))
-                        .toList());
+    private List<Entry> readEntries(ReadHandle ledger, int[] entryIds) {
+        List<CompletableFuture<Entry>> reads = IntStream.of(entryIds)
+                .mapToObj(id ->
+                        entryCache.get(new EntryKey(ledger.getId(), id), (key, executor) -> readEntry(ledger, id)))
+                .map(read -> read.thenApply(Entry::decodeEntry))
+                .toList();
+        return LogFailures.awaitResults("read ledger " + ledger.getId(), reads);
     }
 
-    private static CompletableFuture<Entry> readEntry(ReadHandle ledger, int entryId) {
+    private static CompletableFuture<byte[]> readEntry(ReadHandle ledger, int entryId) {
         return ledger.readUnconfirmedAsync(entryId, entryId).thenApply(entries -> {
             try (entries) {
-                return Entry.decodeEntry(entries.getEntry(entryId).getEntryBytes());
+                return entries.getEntry(entryId).getEntryBytes();
             }
         });
     }

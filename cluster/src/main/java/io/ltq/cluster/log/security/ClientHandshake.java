@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.Registration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.auth.AuthCallbacks;
 import org.apache.bookkeeper.auth.AuthToken;
 import org.apache.bookkeeper.auth.ClientAuthProvider;
@@ -14,7 +17,7 @@ import org.apache.bookkeeper.proto.ClientConnectionPeer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's side of the handshake: it disconnects from a bookie whose id is not in its registry.
+ * The client's side of the handshake: it disconnects unless the registry lists the bookie, and no other, at its address.
  *
  * <p>BookKeeper's requests do not name the bookie that they are for. A client with an outdated registry could otherwise
  * take the empty successor of a bookie for the bookie itself, and so miss entries or bypass a fence. Instantiated by
@@ -52,14 +55,21 @@ public final class ClientHandshake implements ClientAuthProvider.Factory {
             @Override
             public void process(AuthToken reply, AuthCallbacks.GenericCallback<AuthToken> request) {
                 String bookieId = new String(reply.getData(), UTF_8);
-                if (requireNonNull(registry).getRegistrations().stream()
-                        .anyMatch(node -> node.diskId().equals(bookieId))) {
+                if (isOnlyBookieAtItsAddress(bookieId)) {
                     completion.operationComplete(BKException.Code.OK, null);
                 } else {
                     connection.disconnect();
                 }
             }
         };
+    }
+
+    private boolean isOnlyBookieAtItsAddress(String bookieId) {
+        return requireNonNull(registry).getRegistrations().stream()
+                .collect(Collectors.groupingBy(
+                        node -> node.host() + ":" + node.port(),
+                        Collectors.mapping(Registration::diskId, Collectors.toSet())))
+                .containsValue(Set.of(bookieId));
     }
 
     @Override
