@@ -57,6 +57,6 @@ final class LoopRouter {
     }
 
     int getHashIndex(Waiter waiter) {
-        return waiter.getLocation().getShard() % loops.size();
+        return waiter.getLocation().shard() % loops.size();
     }
 }

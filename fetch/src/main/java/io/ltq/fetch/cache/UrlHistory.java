@@ -64,10 +64,19 @@ public final class UrlHistory {
         long usableMillis = Math.max(
                 SECONDS.toMillis(response.directives().lifetimeSeconds()),
                 response.scope().isAnonymous() ? REPETITION_WINDOW_MS : 0);
-        return getResponseAgeMillis(url) < usableMillis || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
+        return (usableMillis > 0 && getResponseAgeMillis(url) < usableMillis)
+                || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
     }
 
-    public void recordResponse(DocumentUrl url, PodResponse response) {
+    /** Records {@code response}, unless it is private, uncacheable and not {@code stored}, and so gives no hint. */
+    public void recordResponse(DocumentUrl url, PodResponse response, boolean stored) {
+        CacheDirectives directives = response.directives();
+        if (!stored
+                && directives.lifetimeSeconds() == 0
+                && !directives.declaredPublic()
+                && !response.scope().isAnonymous()) {
+            return;
+        }
         int slot = getSlot(url);
         Visibility previous = getVisibility(url);
         slots[slot + URL_HASH] = url.text().hashCode();
@@ -78,8 +87,8 @@ public final class UrlHistory {
             if (!(response.result() instanceof FetchResult.Missed)) {
                 setVisibility(slot, response.canStandIn() ? Visibility.PUBLIC : Visibility.RESTRICTED);
             }
-        } else if (response.directives().declaredPublic()
-                && response.directives().shareable()
+        } else if (directives.declaredPublic()
+                && directives.shareable()
                 && response.result() instanceof FetchResult.Fetched
                 && (previous != Visibility.RESTRICTED || getAgeMillis(slot + VISIBILITY_TIME) > REPETITION_WINDOW_MS)) {
             setVisibility(slot, Visibility.PUBLIC);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
@@ -29,11 +30,16 @@ public final class PodHttpClient implements AutoCloseable {
     static final int MAX_HEAD_BYTES = 64 * 1024;
 
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
-    /** At the connection limit, a connection that was idle for less than this is likely to be needed again at once. */
-    private static final long MIN_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
+    /**
+     * At the connection limit, a connection must be idle this long before it is closed for another origin. Otherwise
+     * busy origins evict each other's connections in turn, and reconnecting makes the overload worse.
+     */
+    private static final long EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(500);
+    /** The same for an origin with fewer connections than one pod has permits, which cannot wait for its own. */
+    private static final long URGENT_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
     /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */
     private static final int ORIGIN_SHARE_FACTOR = 8;
-    /** Idle connections are closed to keep this fraction of the limit spare for the other event loops. */
+    /** Idle connections are closed to keep this fraction of the limit spare for the small origins of all loops. */
     private static final int SPARE_FRACTION_DIVISOR = 64;
 
     final EventLoop eventLoop;
@@ -87,11 +93,9 @@ public final class PodHttpClient implements AutoCloseable {
     /** Closes idle connections that have expired or are needed elsewhere, and lets waiting pools open new ones. */
     public void maintainConnections() {
         resetUnauthorizedConnections();
-        int spareTarget = resources.getMaxConnectionCount() / SPARE_FRACTION_DIVISOR;
         boolean closedOne = true;
         while (closedOne) {
-            closedOne = closeIdleConnection(
-                    resources.getSpareConnectionCount() > spareTarget ? IDLE_TIMEOUT_NANOS : MIN_EVICTION_IDLE_NANOS);
+            closedOne = closeIdleConnection(isNearLimit() ? EVICTION_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
         }
         for (int count = waitingPools.size(); count > 0 && !waitingPools.isEmpty() && getUnusedCount() > 0; count--) {
             dispatchPool(waitingPools.removeFirst());
@@ -134,8 +138,11 @@ public final class PodHttpClient implements AutoCloseable {
         if (heldCount > ORIGIN_SHARE_FACTOR * (getUnusedCount() - 1L)) {
             return false;
         }
+        if (heldCount >= SendAuthority.POD_PERMIT_COUNT) {
+            return (!isNearLimit() || closeIdleConnection(EVICTION_IDLE_NANOS)) && resources.tryReserveConnection();
+        }
         return resources.tryReserveConnection()
-                || (closeIdleConnection(MIN_EVICTION_IDLE_NANOS) && resources.tryReserveConnection());
+                || (closeIdleConnection(URGENT_EVICTION_IDLE_NANOS) && resources.tryReserveConnection());
     }
 
     void addConnection(Connection connection) {
@@ -171,6 +178,10 @@ public final class PodHttpClient implements AutoCloseable {
         } else {
             blockedConnections.remove(connection);
         }
+    }
+
+    private boolean isNearLimit() {
+        return resources.getSpareConnectionCount() <= resources.getMaxConnectionCount() / SPARE_FRACTION_DIVISOR;
     }
 
     private int getUnusedCount() {

@@ -69,7 +69,7 @@ public final class PodLocator {
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
     public int getShard(String iri) {
         DocumentUrl url = DocumentUrl.parse(iri);
-        return url == null ? 0 : locatePod(url).getShard();
+        return url == null ? 0 : locatePod(url).shard();
     }
 
     public PodLocation locatePod(DocumentUrl url) {

@@ -185,7 +185,7 @@ final class PodExchange implements Exchange {
     }
 
     private int getPermitCount() {
-        return scheduler.getPermitCount(request.location.getShard());
+        return scheduler.getPermitCount(request.location.shard());
     }
 
     private SentRequest describeRequest() {

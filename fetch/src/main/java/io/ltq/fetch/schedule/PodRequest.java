@@ -63,7 +63,7 @@ final class PodRequest {
         location = waiter.location;
         user = waiter.requester.context.user();
         requiresNewConnection = waiter.requiresNewConnection;
-        credential = token == null ? null : requireNonNull(waiter.findUsableCredential());
+        credential = token == null ? null : requireNonNull(waiter.credential);
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 

@@ -60,7 +60,7 @@ public final class PodScheduler {
     }
 
     public void submitWaiter(Waiter waiter) {
-        Credential credential = waiter.findUsableCredential();
+        Credential credential = waiter.credential;
         if (waiter.requester.isClosed()) {
             outcomes.discardWaiter(waiter);
         } else if (waiter.location.rules().blocked()) {
@@ -131,7 +131,7 @@ public final class PodScheduler {
     private void admitWaiter(Waiter waiter, @Nullable AccessToken token) {
         PodLocation location = waiter.location;
         Pod pod = location.matchedPattern()
-                ? pods.getOrCreatePod(location.podKey(), location.getShard())
+                ? pods.getOrCreatePod(location.podKey(), location.shard())
                 : discovery.getOrCreatePod(waiter.url, location);
         pods.recordDemand(pod);
         PodRequest request = coalescer.attachWaiter(pod, waiter, token);

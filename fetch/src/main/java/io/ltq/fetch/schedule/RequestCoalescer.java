@@ -50,12 +50,12 @@ final class RequestCoalescer {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
         PodResponse storedAnonymous = cache.findResponse(waiter.url, CredentialScope.ANONYMOUS);
         boolean seenBefore = history.getResponseAgeMillis(waiter.url) != Long.MAX_VALUE;
-        PodResponse storedOwn = token != null && seenBefore ? cache.findResponse(waiter.url, waiter.getScope()) : null;
+        PodResponse storedOwn = token != null && seenBefore ? cache.findResponse(waiter.url, waiter.scope) : null;
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
         }
         PodRequest first = requestsByUrl.get(waiter.url.text());
-        if (token != null && tryJoin(first, pod, waiter, waiter.getScope())) {
+        if (token != null && tryJoin(first, pod, waiter, waiter.scope)) {
             return null;
         }
         boolean anonymous = token == null || shouldAttemptAnonymously(waiter, first);
@@ -76,10 +76,8 @@ final class RequestCoalescer {
     /** Ends {@code request}, and serves every waiter for its URL that may use {@code response}. */
     void publishResponse(PodRequest request, PodResponse response) {
         boolean conclusive = !(response.result() instanceof FetchResult.Missed);
-        if (conclusive) {
-            updateCache(request, response);
-        }
-        history.recordResponse(request.url, response);
+        boolean stored = conclusive && updateCache(request, response);
+        history.recordResponse(request.url, response, stored);
         PodRequest other = removeRequest(request);
         request.removeAllWaiters(waiter -> {
             if (canServe(response, waiter)) {
@@ -133,7 +131,7 @@ final class RequestCoalescer {
     }
 
     private boolean canServe(PodResponse response, Waiter waiter) {
-        return response.canServe(waiter.getScope(), waiter.requester.context, clock.getMonotonicNanos());
+        return response.canServe(waiter.scope, waiter.requester.context, clock.getMonotonicNanos());
     }
 
     private boolean tryServeStored(Waiter waiter, @Nullable PodResponse stored) {
@@ -201,7 +199,8 @@ final class RequestCoalescer {
         request.shared = request.paced || first != null;
     }
 
-    private void updateCache(PodRequest request, PodResponse response) {
+    /** Returns whether {@code response} was stored. */
+    private boolean updateCache(PodRequest request, PodResponse response) {
         boolean admitted = response.directives().storable()
                 && (history.predictsReuse(request.url, response)
                         || scheduler.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND);
@@ -210,5 +209,6 @@ final class RequestCoalescer {
         } else if (request.stored != null) {
             cache.removeResponse(request.url, request.scope);
         }
+        return admitted;
     }
 }

@@ -47,7 +47,7 @@ final class StorageDiscovery {
     /** Returns the pod of a URL that matches no pod pattern. */
     Pod getOrCreatePod(DocumentUrl url, PodLocation location) {
         String root = findRoot(url);
-        Pod pod = scheduler.pods.getOrCreatePod(root == null ? location.podKey() : root, location.getShard());
+        Pod pod = scheduler.pods.getOrCreatePod(root == null ? location.podKey() : root, location.shard());
         if (root == null && pod.undiscovered == null) {
             pod.undiscovered = new UndiscoveredOrigin();
         }

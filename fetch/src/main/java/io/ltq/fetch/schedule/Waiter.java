@@ -19,6 +19,11 @@ public final class Waiter {
     final DocumentUrl url;
     PodLocator locator;
     PodLocation location;
+    /** The session's credential, if it may be sent to this document's origin. */
+    @Nullable
+    Credential credential;
+    /** The scope of {@link #credential}. */
+    CredentialScope scope;
 
     /** The next waiter of the same {@link PodRequest}. */
     @Nullable
@@ -39,8 +44,7 @@ public final class Waiter {
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
-        this.locator = locator;
-        this.location = locator.locatePod(url);
+        locatePod(locator);
     }
 
     public PodLocator getLocator() {
@@ -63,24 +67,17 @@ public final class Waiter {
         if (currentLocator.equals(locator)) {
             return false;
         }
-        locator = currentLocator;
-        location = currentLocator.locatePod(url);
+        locatePod(currentLocator);
         return true;
     }
 
-    /** Returns the session's credential if it may be sent to this document's origin. */
-    @Nullable
-    Credential findUsableCredential() {
-        Credential credential = requester.credential;
-        return credential != null
-                        && (!credential.replayable() || location.rules().acceptsBearer())
-                ? credential
-                : null;
-    }
-
-    CredentialScope getScope() {
-        Credential credential = findUsableCredential();
-        return credential == null ? CredentialScope.ANONYMOUS : credential.scope();
+    private void locatePod(PodLocator currentLocator) {
+        locator = currentLocator;
+        location = currentLocator.locatePod(url);
+        Credential offered = requester.credential;
+        credential =
+                offered != null && (!offered.replayable() || location.rules().acceptsBearer()) ? offered : null;
+        scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
     /** Returns for how long after {@link #joinedAtNanos} a response is expected to be of use. */

@@ -28,7 +28,7 @@ final class WaiterOutcomes {
         discardWaiter(waiter);
         FetchResult reported = result instanceof FetchResult.Denied denied
                         && waiter.requester.credential != null
-                        && waiter.findUsableCredential() == null
+                        && waiter.credential == null
                 ? new FetchResult.Missed(Reason.CREDENTIAL_WITHHELD, denied.httpStatus())
                 : result;
         try {

@@ -1,0 +1,170 @@
+package io.ltq.fetch.benchmark;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.sun.management.OperatingSystemMXBean;
+import io.ltq.api.PodCredential;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.Transports;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the process's CPU time per request, less JIT compilation, against a {@link BenchmarkServer}, in an open loop on four event loops:
+ * visits of three documents to random pods, with 1,500 tokens of 600 bytes. Arguments:
+ * {@code h1|h2 basePort requestsPerSecond flushIntervalMs bearer|dpop}.
+ */
+public final class FetchBenchmark {
+    private static final int LOOP_COUNT = 4;
+    private static final int SESSIONS_PER_LOOP = 375;
+    private static final int DOCUMENTS_PER_VISIT = 3;
+    private static final int WARMUP_SECONDS = 7;
+    private static final int MEASURED_SECONDS = 4;
+
+    private final LongAdder readCount = new LongAdder();
+    private final LongAdder missedCount = new LongAdder();
+    private final LongAdder sendDelayMicros = new LongAdder();
+    private final List<String> origins;
+
+    private FetchBenchmark(int basePort) {
+        origins = IntStream.range(0, BenchmarkServer.ORIGIN_COUNT)
+                .mapToObj(index -> "http://127.0.0.1:" + (basePort + index))
+                .toList();
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        FetchBenchmark benchmark = new FetchBenchmark(Integer.parseInt(arguments[1]));
+        List<String> origins = benchmark.origins;
+        FetchPolicy policy = new FetchPolicy(
+                origins.stream().map(origin -> origin + "/*/").toList(),
+                origins,
+                origins,
+                arguments[0].equals("h2") ? origins : List.of(),
+                true);
+        FetchConfig defaults = FetchConfig.DEFAULT;
+        FetchConfig config = new FetchConfig(
+                defaults.cacheBytes(),
+                defaults.maxDocumentBytes(),
+                defaults.maxConnections(),
+                Duration.ofMillis(Long.parseLong(arguments[3])),
+                defaults.hedgeDelay(),
+                List.of());
+        EventLoopGroup group = Transports.createEventLoopGroup(LOOP_COUNT, "fetch");
+        try (PodFetcher fetcher =
+                new PodFetcher(config, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
+            DocumentFetcher measured = arguments[0].equals("netty") ? new NettyHttp2Fetcher(origins, group) : fetcher;
+            for (EventExecutor loop : group) {
+                benchmark.startLoad(
+                        loop,
+                        benchmark.openSessions(measured, arguments[4].equals("dpop")),
+                        Integer.parseInt(arguments[2]) / LOOP_COUNT);
+            }
+            SECONDS.sleep(WARMUP_SECONDS);
+            benchmark.printMeasurement(fetcher);
+        }
+    }
+
+    private List<FetchSession> openSessions(DocumentFetcher fetcher, boolean dpop) throws JOSEException {
+        List<FetchSession> sessions = new ArrayList<>();
+        for (int index = 0; index < SESSIONS_PER_LOOP; index++) {
+            String token = UUID.randomUUID().toString().repeat(17).substring(0, 600);
+            PodCredential credential = dpop
+                    ? new PodCredential.Dpop(
+                            token, new ECKeyGenerator(Curve.P_256).generate().toJSONObject())
+                    : new PodCredential.Bearer(token);
+            sessions.add(fetcher.openSession(
+                    new FetchContext(
+                            token.substring(0, 36), credential, System.nanoTime(), System.nanoTime(), 3000, 60),
+                    this::recordResult));
+        }
+        return sessions;
+    }
+
+    /** A request's id is the time of the request in microseconds, modulo 2^32. */
+    private void recordResult(int requestId, FetchResult result) {
+        if (result instanceof FetchResult.Fetched fetched) {
+            readCount.increment();
+            sendDelayMicros.add((int) (fetched.sentAtNanos() / 1000) - requestId);
+        } else {
+            missedCount.increment();
+        }
+    }
+
+    private void startLoad(EventExecutor loop, List<FetchSession> sessions, int requestsPerSecond) {
+        int periodMs = 5;
+        long startNanos = System.nanoTime();
+        loop.scheduleAtFixedRate(
+                () -> {
+                    Random random = ThreadLocalRandom.current();
+                    int requestId = (int) (System.nanoTime() / 1000);
+                    double rampUp = Math.min(1, (System.nanoTime() - startNanos) / (WARMUP_SECONDS * 0.7e9));
+                    for (int visit = 0;
+                            visit < rampUp * requestsPerSecond * periodMs / 1000 / DOCUMENTS_PER_VISIT;
+                            visit++) {
+                        FetchSession session = sessions.get(random.nextInt(sessions.size()));
+                        String prefix = origins.get(random.nextInt(origins.size())) + "/user"
+                                + random.nextInt(2_000_000) + "/posts/" + random.nextInt(100);
+                        for (int document = 0; document < DOCUMENTS_PER_VISIT; document++) {
+                            session.requestDocument(requestId, prefix + document);
+                        }
+                        session.flushRequests();
+                    }
+                },
+                500,
+                periodMs,
+                MILLISECONDS);
+    }
+
+    private void printMeasurement(PodFetcher fetcher) throws InterruptedException {
+        long[] start = readTotals(fetcher);
+        SECONDS.sleep(MEASURED_SECONDS);
+        long[] end = readTotals(fetcher);
+        double count = (double) (end[0] - start[0]);
+        double[] means = IntStream.range(0, start.length)
+                .mapToDouble(index -> (end[index] - start[index]) / count)
+                .toArray();
+        System.out.printf(
+                "%.0f requests/s, %d missed, %d connections; per request: %.1f us CPU, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
+                count / MEASURED_SECONDS,
+                missedCount.sum(),
+                fetcher.getConnectionCount(),
+                means[1] / 1000,
+                means[2],
+                means[3],
+                means[4]);
+    }
+
+    private long[] readTotals(PodFetcher fetcher) {
+        long cpuNanos = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
+                - MILLISECONDS.toNanos(ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
+        return new long[] {
+            readCount.sum(),
+            cpuNanos,
+            fetcher.getCount(FetchCounter.SOCKET_FLUSHES),
+            fetcher.getCount(FetchCounter.REQUEST_BYTES),
+            sendDelayMicros.sum()
+        };
+    }
+}
