@@ -1,0 +1,102 @@
+package io.ltq.cli;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/**
+ * Supplies the value of an option that the command line omits: {@code --pod-pattern} from the environment variable
+ * {@code LTQ_POD_PATTERN}, else from the key {@code pod-pattern} of the configuration file.
+ */
+final class SettingsProvider implements IDefaultValueProvider {
+    static final String CONFIG_OPTION = "--config";
+
+    private final Map<String, String> environment;
+    private final Map<Path, Map<String, List<String>>> settingsByFile = new HashMap<>();
+
+    SettingsProvider(Map<String, String> environment) {
+        this.environment = environment;
+    }
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String value = findInEnvironment(option.longestName());
+        CommandSpec command = option.command();
+        Path file = findConfigFile(command.root());
+        if (value != null || file == null) {
+            return value;
+        }
+        try {
+            List<String> values = settingsByFile
+                    .computeIfAbsent(file, unused -> readSettings(file, command.root()))
+                    .get(option.longestName());
+            if (values != null && values.size() > 1 && option.splitRegex().isEmpty()) {
+                throw new IllegalArgumentException(file + " sets " + option.longestName() + " more than once");
+            }
+            return values == null ? null : String.join(",", values);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private @Nullable String findInEnvironment(String optionName) {
+        String value = environment.get(
+                "LTQ_" + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
+        return value == null || value.isEmpty() ? null : value;
+    }
+
+    private @Nullable Path findConfigFile(CommandSpec root) {
+        Path file = root.findOption(CONFIG_OPTION).getValue();
+        String environmentValue = findInEnvironment(CONFIG_OPTION);
+        return file == null && environmentValue != null ? Path.of(environmentValue) : file;
+    }
+
+    /** Returns the non-empty values by option name. One file may serve several commands. */
+    private static Map<String, List<String>> readSettings(Path file, CommandSpec root) {
+        Map<String, List<String>> settings = new HashMap<>();
+        // A plain Properties would keep only the last value of a repeated key.
+        Properties collector = new Properties() {
+            @Override
+            public synchronized @Nullable Object put(Object key, Object value) {
+                String optionName = "--" + key.toString().toLowerCase(Locale.ROOT);
+                if (!hasOption(root, optionName)) {
+                    throw new IllegalArgumentException(file + " has the unknown key '" + key
+                            + "'; a key is an option name without the leading dashes");
+                }
+                if (!value.toString().isBlank()) {
+                    settings.computeIfAbsent(optionName, unused -> new ArrayList<>())
+                            .add(value.toString().strip().replaceAll("\\s*,\\s*", ","));
+                }
+                return null;
+            }
+        };
+        try {
+            collector.load(new StringReader(TextFiles.readText(file)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return settings;
+    }
+
+    private static boolean hasOption(CommandSpec command, String optionName) {
+        return command.optionsMap().containsKey(optionName)
+                || command.subcommands().values().stream()
+                        .anyMatch(subcommand -> hasOption(subcommand.getCommandSpec(), optionName));
+    }
+}

@@ -1,0 +1,65 @@
+package io.ltq.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.cli.cluster.ClusterDescription.ProcessDescription;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** A JVM that runs another ltq command, with its output in a log file. */
+record ChildProcess(ProcessDescription description, Process process) {
+    private static final int REPORTED_LOG_LINES = 15;
+
+    /** Starts the process {@code id} with its data directory and log file in {@code directory}. */
+    static ChildProcess start(String id, String url, Path directory, List<String> jvmOptions, List<String> arguments)
+            throws IOException {
+        Path dataDirectory = directory.resolve(id);
+        Path logFile = directory.resolve(id + ".log");
+        List<String> command = createJavaCommand(jvmOptions);
+        command.addAll(arguments);
+        command.add("--data-dir=" + dataDirectory);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        Process process = builder.start();
+        return new ChildProcess(
+                new ProcessDescription(id, url, process.pid(), dataDirectory.toString(), command, logFile.toString()),
+                process);
+    }
+
+    /** Throws, with the end of the process's log, if it has exited. */
+    void requireAlive() throws IOException {
+        if (!process.isAlive()) {
+            List<String> lines = new String(Files.readAllBytes(Path.of(description.logFile())), UTF_8)
+                    .lines()
+                    .toList();
+            throw new IllegalStateException(description.id() + " exited with code " + process.exitValue() + ":\n"
+                    + String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size())));
+        }
+    }
+
+    private static List<String> createJavaCommand(List<String> jvmOptions) {
+        Path home = Path.of(Objects.requireNonNull(
+                        System.getProperty("ltq.home"), "the system property ltq.home is not set"))
+                .toAbsolutePath();
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("@" + home.resolve("bin/jvm.options"));
+        command.addAll(jvmOptions);
+        Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault("LTQ_JAVA_OPTS", ""))
+                .results()
+                .forEach(option -> command.add(option.group()));
+        // bin/ltq sets ltq.classpath to the short, wildcard form of the class path.
+        command.addAll(List.of(
+                "-cp",
+                System.getProperty("ltq.classpath", System.getProperty("java.class.path")),
+                "io.ltq.cli.LtqCommand"));
+        return command;
+    }
+}

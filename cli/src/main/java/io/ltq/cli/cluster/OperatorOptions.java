@@ -1,0 +1,89 @@
+package io.ltq.cli.cluster;
+
+import io.ltq.api.Json;
+import io.ltq.cli.TextFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that reach a cluster as its operator, and the calls made with them. */
+final class OperatorOptions {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+    @Option(
+            names = "--server",
+            split = ",",
+            paramLabel = "URL",
+            description = "Nodes of the cluster; the first that answers is used.")
+    private List<URI> servers = new ArrayList<>();
+
+    @Option(
+            names = "--operator-token-file",
+            paramLabel = "FILE",
+            description = "A file with the operator token, or with an operator's JWT.")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "The directory of 'ltq cluster start', in place of the two options above.")
+    private @Nullable Path dataDirectory;
+
+    /** Sends a GET, or a PUT if there is a {@code body}. */
+    <T> T sendCall(String path, @Nullable Object body, Class<T> responseType) throws IOException, InterruptedException {
+        String token = TextFiles.readText(
+                        tokenFile != null ? tokenFile : resolveLocalFile(ClusterLayout.OPERATOR_TOKEN_FILE))
+                .strip();
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder().timeout(CALL_TIMEOUT).header("Authorization", "Bearer " + token);
+        if (body != null) {
+            request.header("Content-Type", "application/json")
+                    .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+        }
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        List<String> failures = new ArrayList<>();
+        for (URI server : listServers()) {
+            try {
+                HttpResponse<byte[]> response =
+                        client.send(request.uri(server.resolve(path)).build(), HttpResponse.BodyHandlers.ofByteArray());
+                if (response.statusCode() == 200) {
+                    return Json.MAPPER.readValue(response.body(), responseType);
+                }
+                failures.add(server + " answered " + response.statusCode() + ": "
+                        + Json.MAPPER.readTree(response.body()).path("detail").asText());
+                if (response.statusCode() < 500) {
+                    break;
+                }
+            } catch (IOException e) {
+                failures.add("no answer from " + server + ": " + e);
+            }
+        }
+        throw new IllegalStateException(String.join("\n", failures));
+    }
+
+    private List<URI> listServers() throws IOException {
+        return servers.isEmpty()
+                ? Json.MAPPER
+                        .readValue(
+                                TextFiles.readText(resolveLocalFile(ClusterLayout.DESCRIPTION_FILE)),
+                                ClusterDescription.class)
+                        .listNodeUrls()
+                : servers;
+    }
+
+    private Path resolveLocalFile(String name) {
+        if (dataDirectory == null) {
+            throw new IllegalArgumentException("give either --data-dir, or --server and --operator-token-file");
+        }
+        return dataDirectory.resolve(name);
+    }
+}

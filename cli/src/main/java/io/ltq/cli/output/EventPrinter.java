@@ -1,0 +1,76 @@
+package io.ltq.cli.output;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.WireNamed;
+import java.io.PrintStream;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Passes events to a result printer, and reports progress and the label on a second stream. */
+public final class EventPrinter {
+    private static final String ERASE_LINE = "\r\u001B[K";
+
+    private final ResultPrinter results;
+    private final PrintStream status;
+    private final boolean showsProgress;
+    private final long startNanos = System.nanoTime();
+    private String progressText = "";
+    private int rowCount;
+
+    public EventPrinter(ResultPrinter results, PrintStream status, boolean showsProgress) {
+        this.results = results;
+        this.status = status;
+        this.showsProgress = showsProgress;
+    }
+
+    public void printEvent(QueryEvent event) {
+        if (showsProgress) {
+            status.print(ERASE_LINE);
+        }
+        results.printEvent(event);
+        double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+        if (event instanceof QueryEvent.Row) {
+            rowCount++;
+        } else if (event instanceof QueryEvent.Progress progress) {
+            progressText = String.format(
+                    Locale.ROOT,
+                    ", %,d documents read, %,d pending",
+                    progress.documentsRead(),
+                    progress.documentsPending());
+        }
+        if (event instanceof QueryEvent.End end) {
+            printSummary(end, elapsedSeconds);
+        } else if (showsProgress && !(event instanceof QueryEvent.Failure)) {
+            status.printf(Locale.ROOT, "%.1f s: %,d rows%s", elapsedSeconds, rowCount, progressText);
+        }
+    }
+
+    private void printSummary(QueryEvent.End end, double elapsedSeconds) {
+        status.printf(
+                Locale.ROOT,
+                "%s: %,d %s in %.1f s. Documents: %s.%n",
+                end.status().getWireName(),
+                end.rowCount(),
+                end.rowCount() == 1 ? "row" : "rows",
+                elapsedSeconds,
+                formatCounts(end.counts()));
+        if (end.status() == Completeness.PARTIAL) {
+            status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
+        }
+        end.unreadSeeds().forEach(seed -> status.println("The seed " + Terminal.escapeText(seed) + " was not read."));
+        if (end.rowCount() == 0) {
+            end.unmatchedPatterns()
+                    .forEach(pattern -> status.println("No triple matched " + Terminal.escapeText(pattern)));
+        }
+    }
+
+    private static String formatCounts(Map<? extends WireNamed, Integer> counts) {
+        return counts.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> String.format(
+                        Locale.ROOT, "%,d %s", entry.getValue(), entry.getKey().getWireName()))
+                .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,75 @@
+package io.ltq.cli.output;
+
+import io.ltq.api.Json;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryForm;
+import io.ltq.server.sparql.ResultWriter;
+import java.io.PrintStream;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.resultset.ResultSetLang;
+import org.apache.jena.sys.JenaSystem;
+
+/** The values of {@code --format}. */
+public enum OutputFormat {
+    /** A table on a terminal; in a pipe SPARQL JSON, or Turtle for a graph. */
+    AUTO,
+    TABLE,
+    /** The events of the HTTP API, each as it arrives. */
+    NDJSON,
+    JSON,
+    XML,
+    CSV,
+    TSV,
+    TURTLE,
+    NTRIPLES;
+
+    /**
+     * Creates the printer for one query.
+     *
+     * @param arrivesInFinalOrder whether each row's rank will equal its offset
+     */
+    public ResultPrinter createPrinter(QueryEvent.Accepted accepted, boolean arrivesInFinalOrder, PrintStream output) {
+        if (this == NDJSON) {
+            return event -> output.println(Json.MAPPER.valueToTree(event).toString());
+        }
+        if (this == TABLE || (this == AUTO && Terminal.isInteractive())) {
+            return new TablePrinter(output, arrivesInFinalOrder, Terminal.getWidth());
+        }
+        JenaSystem.init();
+        Lang language = accepted.form() == QueryForm.SELECT || accepted.form() == QueryForm.ASK
+                ? selectResultLanguage()
+                : selectGraphLanguage();
+        RankedRows rows = new RankedRows();
+        return event -> {
+            if (event instanceof QueryEvent.Row row) {
+                rows.addRow(row);
+            } else if (event instanceof QueryEvent.End) {
+                ResultWriter.writeResults(accepted, rows.streamRows(), language, output);
+            }
+        };
+    }
+
+    private Lang selectResultLanguage() {
+        return switch (this) {
+            case AUTO, JSON -> ResultSetLang.RS_JSON;
+            case XML -> ResultSetLang.RS_XML;
+            case CSV -> ResultSetLang.RS_CSV;
+            case TSV -> ResultSetLang.RS_TSV;
+            default ->
+                throw new IllegalArgumentException(
+                        "for SELECT and ASK, --format must be table, ndjson, json, xml, csv or tsv");
+        };
+    }
+
+    private Lang selectGraphLanguage() {
+        return switch (this) {
+            case AUTO, TURTLE -> Lang.TURTLE;
+            case NTRIPLES -> Lang.NTRIPLES;
+            case JSON -> Lang.JSONLD;
+            case XML -> Lang.RDFXML;
+            default ->
+                throw new IllegalArgumentException(
+                        "for CONSTRUCT and DESCRIBE, --format must be table, ndjson, turtle, ntriples, json or xml");
+        };
+    }
+}

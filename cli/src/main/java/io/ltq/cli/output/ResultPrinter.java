@@ -1,0 +1,9 @@
+package io.ltq.cli.output;
+
+import io.ltq.api.QueryEvent;
+
+/** Writes a query's results in one format, from the events of its stream. */
+@FunctionalInterface
+public interface ResultPrinter {
+    void printEvent(QueryEvent event);
+}

@@ -1,0 +1,172 @@
+package io.ltq.cli.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.Json;
+import io.ltq.api.LtqException;
+import io.ltq.api.Manifest;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.QueryStream;
+import io.ltq.api.client.LtqClient;
+import io.ltq.cli.ExitCodes;
+import io.ltq.cli.output.EventPrinter;
+import io.ltq.cli.output.OutputFormat;
+import io.ltq.cli.output.Terminal;
+import io.ltq.embedded.EmbeddedEngine;
+import io.ltq.embedded.EmbeddedQuery;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.fetch.FetchOptions;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one query on an embedded engine or a cluster and prints its results. */
+@Command(
+        name = "query",
+        description = "Run a query: in this process, or on a cluster with --server.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {"0:complete", "1:error", "2:invalid option or query", "3:partial", "4:the cluster is busy"},
+        footer = {
+            "%nExamples:",
+            "  ltq query 'SELECT * { <https://alice.example/profile/card#me> ?p ?o }'",
+            "  ltq query --file posts.rq --rule solid --allow-origin http://localhost:3000",
+            "  ltq query --file homepage.rq --server http://127.0.0.1:8080 --token-file token --format csv > rows.csv"
+        })
+public final class QueryCommand implements Callable<Integer> {
+    @Mixin
+    private final RequestOptions requestOptions = new RequestOptions();
+
+    @Mixin
+    private final ServerOptions serverOptions = new ServerOptions();
+
+    @Option(names = "--resume", paramLabel = "ID", description = "Read the results of an earlier query on --server.")
+    private @Nullable String resumedId;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description =
+                    "table, ndjson (the event stream), json, xml, csv, tsv, turtle or ntriples (default: table on a terminal, else json or turtle).")
+    private OutputFormat format = OutputFormat.AUTO;
+
+    @Option(names = "--manifest", paramLabel = "FILE", description = "Write the manifest to this JSON file.")
+    private @Nullable Path manifestFile;
+
+    @Option(
+            names = "--explain",
+            description = "Also print the compiled rule, the operators, the probe orders and the timings.")
+    private boolean explain;
+
+    @Mixin(name = "fetch")
+    private final FetchOptions fetchOptions = new FetchOptions();
+
+    @CommandLine.Spec
+    private CommandLine.Model.@Nullable CommandSpec spec;
+
+    /** A started query, wherever it runs. */
+    private record Execution(
+            QueryStream events,
+            boolean arrivesInFinalOrder,
+            Function<String, Manifest> manifestById,
+            Function<String, String> explanationById) {}
+
+    @Override
+    public Integer call() throws IOException {
+        PodCredential credential = requestOptions.readCredential();
+        return serverOptions.hasServers() || resumedId != null ? runOnCluster(credential) : runEmbedded(credential);
+    }
+
+    private int runEmbedded(@Nullable PodCredential credential) throws IOException {
+        String token = serverOptions.readToken();
+        QueryRequest request = requestOptions.createRequest(
+                credential == null && token != null ? new PodCredential.Bearer(token) : credential);
+        try (EmbeddedEngine engine =
+                new EmbeddedEngine(fetchOptions.toPolicy(), fetchOptions.toConfig(), EngineConfig.DEFAULT)) {
+            EmbeddedQuery query = engine.submitQuery(request);
+            return printExecution(new Execution(
+                    query, arrivesInFinalOrder(request), id -> query.getManifest(), id -> query.getExplanation()));
+        }
+    }
+
+    private int runOnCluster(@Nullable PodCredential credential) throws IOException {
+        rejectFetchOptions();
+        LtqClient client = serverOptions.createClient();
+        Function<String, String> explanationById =
+                id -> Objects.requireNonNullElse(client.getStatus(id).explanation(), "");
+        if (resumedId != null) {
+            return printExecution(new Execution(
+                    client.resumeQuery(resumedId, 0, credential), false, client::getManifest, explanationById));
+        }
+        QueryRequest request = requestOptions.createRequest(credential);
+        return printExecution(new Execution(
+                client.submitQuery(request), arrivesInFinalOrder(request), client::getManifest, explanationById));
+    }
+
+    private void rejectFetchOptions() {
+        CommandLine.Model.CommandSpec command = Objects.requireNonNull(spec);
+        for (CommandLine.Model.OptionSpec option :
+                Objects.requireNonNull(command.mixins().get("fetch")).options()) {
+            if (command.commandLine().getParseResult().hasMatchedOption(option.longestName())) {
+                throw new IllegalArgumentException(option.longestName()
+                        + " has no effect with --server; the cluster's operator sets it on the nodes");
+            }
+        }
+    }
+
+    private int printExecution(Execution execution) throws IOException {
+        PrintStream output = new PrintStream(System.out, true, UTF_8);
+        try (QueryStream events = execution.events()) {
+            QueryEvent.Accepted accepted = (QueryEvent.Accepted) Objects.requireNonNull(events.readEvent());
+            if (serverOptions.hasServers()) {
+                System.err.println("Query " + Terminal.escapeText(accepted.id()));
+            }
+            EventPrinter printer = new EventPrinter(
+                    format.createPrinter(accepted, execution.arrivesInFinalOrder(), output),
+                    System.err,
+                    Terminal.isInteractive());
+            printer.printEvent(accepted);
+            for (QueryEvent event : events) {
+                printer.printEvent(event);
+                if (output.checkError()) {
+                    throw new IllegalStateException("cannot write to standard output");
+                } else if (event instanceof QueryEvent.Failure failure) {
+                    throw new LtqException(failure.code(), failure.detail());
+                } else if (event instanceof QueryEvent.End end) {
+                    return reportEnd(execution, accepted, end);
+                }
+            }
+        }
+        throw new IllegalStateException("the event stream stopped before the query's end");
+    }
+
+    private int reportEnd(Execution execution, QueryEvent.Accepted accepted, QueryEvent.End end) throws IOException {
+        Supplier<Manifest> manifest = () -> execution.manifestById().apply(accepted.id());
+        Advice.listSuggestions(accepted, end, manifest, serverOptions.hasServers())
+                .forEach(System.err::println);
+        if (explain) {
+            System.err.println(Terminal.escapeLines(execution.explanationById().apply(accepted.id())));
+        }
+        if (manifestFile != null) {
+            Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(manifestFile.toFile(), manifest.get());
+        }
+        return end.status() == Completeness.COMPLETE ? ExitCodes.SUCCESS : ExitCodes.PARTIAL;
+    }
+
+    /** Errs toward false, which only makes a table wait for the end. */
+    private static boolean arrivesInFinalOrder(QueryRequest request) {
+        return !request.query().toLowerCase(Locale.ROOT).contains("order");
+    }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Logs go to standard error as logfmt lines. LTQ_LOG_LEVEL sets the level of ltq's own loggers. -->
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>time=%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} level=%level logger=%logger{0} message="%replace(%msg){'[\x22\p{Cc}]',' '}" %kvp%n</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="io.ltq" level="${LTQ_LOG_LEVEL:-INFO}"/>
+  <logger name="org.apache.zookeeper" level="ERROR"/>
+  <logger name="org.apache.jena" level="ERROR"/>
+
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

@@ -1,0 +1,97 @@
+package io.ltq.embedded;
+
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.QueryLog;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.Transports;
+import io.ltq.fetch.credential.CredentialRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs queries in this process, with the executor and pod fetcher of a cluster node. Thread-safe. Share one instance:
+ * the pod limit and the cache span the queries of an instance. Queries are not logged, so they end with the process.
+ *
+ * <pre>{@code
+ * try (EmbeddedEngine engine = new EmbeddedEngine();
+ *         EmbeddedQuery query = engine.submitQuery(QueryRequest.newBuilder(sparql).build())) {
+ *     for (QueryEvent event : query) {
+ *         System.out.println(event);
+ *     }
+ *     Manifest manifest = query.getManifest();
+ * }
+ * }</pre>
+ */
+public final class EmbeddedEngine implements AutoCloseable {
+    private final EventLoopGroup eventLoops;
+    private final PodFetcher fetcher;
+    private final QueryEngine engine;
+    private final Set<QueryHandle> runningQueries = ConcurrentHashMap.newKeySet();
+
+    /** Creates an engine that reads public HTTPS origins and sends no bearer token. */
+    public EmbeddedEngine() {
+        this(
+                new FetchPolicy(List.of(), List.of(), List.of(), List.of(), false),
+                FetchConfig.DEFAULT,
+                EngineConfig.DEFAULT);
+    }
+
+    public EmbeddedEngine(FetchPolicy policy, FetchConfig fetchConfig, EngineConfig engineConfig) {
+        eventLoops = Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
+        fetcher = new PodFetcher(fetchConfig, () -> policy, SendAuthority.EXCLUSIVE, eventLoops, TimeSource.SYSTEM);
+        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, ForkJoinPool.commonPool());
+    }
+
+    /**
+     * Starts a query, which is anonymous unless {@code request} has a {@code podCredential}.
+     *
+     * @throws LtqException if the request is invalid or unsupported
+     */
+    public EmbeddedQuery submitQuery(QueryRequest request) throws LtqException {
+        if (request.podCredential() != null) {
+            CredentialRegistry.validateCredential(request.podCredential());
+        }
+        String id = UUID.randomUUID().toString();
+        // Nothing here says which queries share a user, so each is a user of its own.
+        Caller caller = new Caller(id, request.podCredential());
+        QueryHandle query = engine.startQuery(engine.prepareQuery(request), id, caller, new DiscardingLog())
+                .join();
+        runningQueries.add(query);
+        query.getStopFuture().thenRun(() -> runningQueries.remove(query));
+        return new EmbeddedQuery(query);
+    }
+
+    /** Cancels the running queries, whose streams then end as partial, and stops the engine's threads. */
+    @Override
+    public void close() {
+        runningQueries.forEach(QueryHandle::cancelQuery);
+        runningQueries.forEach(query -> query.getStopFuture().join());
+        fetcher.close();
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private static final class DiscardingLog implements QueryLog {
+        @Override
+        public CompletableFuture<Void> appendRecord(byte[] record) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public void close() {}
+    }
+}
