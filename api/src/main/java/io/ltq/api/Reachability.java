@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param within URL prefixes that narrow the rule; null for no restriction
  */
 public record Reachability(
-        Rule rule, @Nullable String path, @Nullable List<String> within) {
+        @Nullable Rule rule,
+        @Nullable String path,
+        @Nullable List<String> within) {
     /** The rules, as defined in docs/reachability.md. */
     public enum Rule implements WireNamed {
         PATH,
