@@ -11,6 +11,9 @@
   <logger name="io.ltq" level="${LTQ_LOG_LEVEL:-INFO}"/>
   <logger name="org.apache.zookeeper" level="ERROR"/>
   <logger name="org.apache.jena" level="ERROR"/>
+  <!-- BookKeeper logs an error per entry for a dead bookie; io.ltq.cluster.log reports each fault once. -->
+  <logger name="org.apache.bookkeeper" level="OFF"/>
+  <logger name="org.apache.bookkeeper.bookie.BookieCriticalThread" level="ERROR"/>
 
   <root level="WARN">
     <appender-ref ref="stderr"/>

@@ -23,7 +23,7 @@ final class QueryTemplate {
     /** Hashes the template of {@code request} without parsing it. A collision only merges two estimates. */
     static int computeHash(QueryRequest request) {
         Reachability reachability = request.reachability();
-        int hash = reachability == null ? 0 : Objects.hash(reachability.rule().name(), reachability.path());
+        int hash = reachability == null ? 0 : Objects.hash(String.valueOf(reachability.rule()), reachability.path());
         String query = request.query();
         char terminator = 0;
         for (int index = 0; index < query.length(); index++) {
