@@ -162,7 +162,8 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         if (!claim.writer().equals(writer)) {
             throw createClaimConflict();
         }
-        return reader.recoverRecords(claim.location(), registry.isRegistered(writer.nodeId(), writer.incarnation()));
+        boolean isOwnLog = writer.nodeId().equals(config.nodeId()) && writer.incarnation() == config.incarnation();
+        return reader.recoverRecords(claim.location(), isOwnLog);
     }
 
     private WritableLog takeOverLog(QueryId id, LogWriter writer) {

@@ -26,8 +26,9 @@ public interface QueryLogStore {
     CompletableFuture<List<byte[]>> readRecords(String queryId);
 
     /**
-     * Stops {@code writer} from appending and reads all the records up to then. Fencing also stops the other queries
-     * in that writer's ledger, so it is for a writer that has left the cluster or has given up this query.
+     * Stops {@code writer} from appending and reads all the records up to then. Unless the writer has closed this log,
+     * that fences its ledger and so stops the other queries in it. It is therefore for a writer that has left the
+     * cluster or has given up this query.
      */
     CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer);
 

@@ -40,7 +40,7 @@ class TakeoverTest extends LogClusterTestBase {
 
         WritableLog reclaimed = cluster.claimLog("a", abandoned.queryId());
         appendRecords(reclaimed, RECORDS.subList(2, 5));
-        reclaimed.log().close();
+        closeLog(reclaimed);
 
         assertThat(cluster.claimLog("b", abandoned.queryId()).earlierRecords()).containsExactlyElementsOf(RECORDS);
         appendRecords(running, RECORDS);
@@ -69,7 +69,7 @@ class TakeoverTest extends LogClusterTestBase {
             claims.stream()
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .forEach(claim -> assertFailure(claim, ErrorCode.UNAVAILABLE));
-            granted.get(0).log().close();
+            closeLog(granted.get(0));
         }
     }
 
@@ -109,5 +109,12 @@ class TakeoverTest extends LogClusterTestBase {
 
         appendRecords(log, RECORDS.subList(2, 5));
         cluster.assertReadable("a", queryId, RECORDS);
+    }
+
+    /** Closes {@code log} and returns once other nodes can see that, which its writer's own recovery waits for. */
+    private void closeLog(WritableLog log) {
+        log.log().close();
+        LogWriter writer = cluster.getNode("b").findWriter(log.queryId()).join();
+        cluster.getNode(writer.nodeId()).recoverRecords(log.queryId(), writer).join();
     }
 }

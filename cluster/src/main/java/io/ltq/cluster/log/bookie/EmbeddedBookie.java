@@ -74,7 +74,8 @@ final class EmbeddedBookie implements AutoCloseable {
         server.start();
         if (!server.isRunning()) {
             server.shutdown();
-            throw new IOException("the journal could not be replayed");
+            throw new IOException(
+                    "the journal could not be replayed; empty the directory to rejoin without its copies");
         }
         return server;
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EntryPacker {
     /** Chunks share an entry up to this size, which bounds the bytes of other logs that a reader fetches per chunk. */
-    static final int MAX_SHARED_BYTES = Integer.getInteger("x.shared", 64) * 1024;
+    static final int MAX_SHARED_BYTES = 64 * 1024;
 
     static final int MAX_CHUNK_BYTES = 256 * 1024;
     /** The pointers per chunk, and so the entries that a reader fetches per round trip. */

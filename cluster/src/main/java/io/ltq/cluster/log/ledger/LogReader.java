@@ -14,8 +14,10 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 
 /** Reads one log from a shared ledger, with or without stopping its writer. Thread-safe; methods block. */
 public final class LogReader {
-    /** The time within which a running writer makes the close of a log visible: one paced commit and its confirmation. */
-    private static final Duration CLOSE_VISIBILITY_DELAY = Duration.ofMillis(150);
+    /** Together, how long the close of a log may take to become visible: a paced commit and its confirmation. */
+    private static final int CLOSE_POLL_COUNT = 40;
+
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(25);
 
     private static final int MAX_CACHED_BYTES = 32 << 20;
     private static final Duration CACHE_DURATION = Duration.ofSeconds(5);
@@ -43,12 +45,12 @@ public final class LogReader {
     /**
      * Returns all records that the log will ever have. The ledger is fenced only if the writer has not closed the log.
      *
-     * @param isWriterRegistered whether the writer may be running, and so may just have closed the log
+     * @param isOwnLog whether this process is the writer, and so may just have closed the log
      */
-    public List<byte[]> recoverRecords(LogLocation location, boolean isWriterRegistered) {
+    public List<byte[]> recoverRecords(LogLocation location, boolean isOwnLog) {
         Optional<SlotScanner> closedLog = findClosedLog(location);
-        if (closedLog.isEmpty() && isWriterRegistered) {
-            Uninterruptibles.sleepUninterruptibly(CLOSE_VISIBILITY_DELAY);
+        for (int poll = 0; isOwnLog && closedLog.isEmpty() && poll < CLOSE_POLL_COUNT; poll++) {
+            Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
             closedLog = findClosedLog(location);
         }
         return closedLog
