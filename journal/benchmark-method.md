@@ -60,3 +60,9 @@ Sorting both sides cannot check ORDER BY, and comparing with ARQ's sequence reje
 evaluates the query without its slice and with its sort keys projected, and groups the rows by key. Each index range of
 the client's list must then be a sub-multiset of its group. This one rule covers unordered answers, ties, top-k and
 OFFSET. Blank nodes reduce to Jena's graph isomorphism by encoding each row as triples.
+
+## First runs against a cluster
+
+Four node processes, 50,000 pods, unpinned on the busy machine, with the simulator's request log. The checker reported
+no violation in 34 full-size homepages, in 40 under `live-edits` with one node killed (four queries resumed), in 581
+celebrity queries, in one query with DPoP, and in one through the hub, whose 310,000 entries took 18 s to verify.

@@ -75,7 +75,7 @@ public final class ScoreReport {
                 cpu.nodeCount(),
                 cpu.coordinatorCount());
         text.format(
-                "Pods       %,.0f requests per query, %.1f%% cache hits; %s, requests %s%n",
+                "Pods       %,.1f requests per query, %.1f%% cache hits; %s, requests %s%n",
                 pods.requestsPerQuery(),
                 100 * pods.cacheHitShare(),
                 pods.tls() ? "TLS" : "plain",
