@@ -26,8 +26,9 @@ import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.graph.GraphFactory;
-import org.apache.jena.sparql.path.P_Alt;
 import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.P_Seq;
+import org.apache.jena.sparql.path.P_ZeroOrOne;
 import org.apache.jena.sparql.path.Path;
 
 /** Answers a query over given documents with ARQ's reference engine, which evaluates the algebra as it is defined. */
@@ -42,11 +43,12 @@ final class ArqOracle {
 
     /** Rewrites the algebra to an equivalent one that avoids two defects of ARQ. */
     private static final class DefectWorkarounds extends TransformCopy {
-        /** ARQ starts {@code ?s ^(p/q) ?o} from the wrong nodes. It starts an alternative from all nodes. */
+        /** ARQ starts {@code ?s ^(p/q) ?o} from the wrong nodes. A leading empty step makes it start from all nodes. */
         @Override
         public Op transform(OpPath op) {
             TriplePath pattern = op.getTriplePath();
-            Path path = new P_Alt(pattern.getPath(), new P_Link(NodeFactory.createURI("urn:example:unused")));
+            Path path = new P_Seq(
+                    new P_ZeroOrOne(new P_Link(NodeFactory.createURI("urn:example:unused"))), pattern.getPath());
             return new OpPath(new TriplePath(pattern.getSubject(), path, pattern.getObject()));
         }
 

@@ -12,11 +12,11 @@ import org.apache.jena.sys.JenaSystem;
  * finds the processor's caches filled by the others. Arguments: a {@link ProbeOrder}, then one or more shapes.
  */
 public final class EvaluationBenchmark {
-    private static final int LIVE_QUERY_COUNT = 60;
+    private static final int LIVE_QUERY_COUNT = Integer.getInteger("ltq.liveQueries", 60);
     private static final int DOCUMENTS_PER_TURN = 16;
     private static final int DOCUMENTS_PER_PREVIEW = 512;
-    private static final int WARM_UP_ROUND_COUNT = 1;
-    private static final int ROUND_COUNT = 2;
+    private static final int WARM_UP_ROUND_COUNT = Math.max(1, 60 / LIVE_QUERY_COUNT);
+    private static final int ROUND_COUNT = 2 * WARM_UP_ROUND_COUNT;
     private static final int COMPILATION_COUNT = 2_000;
 
     private final QueryPlan plan;

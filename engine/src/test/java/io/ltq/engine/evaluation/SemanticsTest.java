@@ -3,6 +3,7 @@ package io.ltq.engine.evaluation;
 import static io.ltq.engine.evaluation.EvaluationDriver.startQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,29 @@ class SemanticsTest {
                 :second :date "2024-01-01T11:00:00.0001Z"^^xsd:dateTime .
                 """);
         assertThat(driver.formatRows()).containsExactly(":first", ":second", ":third", ":fourth");
+    }
+
+    @Test
+    void ordersAndComparesUnusualLiterals() {
+        String list = "^^<http://w3id.org/awslabs/neptune/SPARQL-CDTs/List>";
+        List<String> literals = List.of(
+                "'[1]'" + list,
+                "'[2]'" + list,
+                "'NaN'^^xsd:double",
+                "'x'^^xsd:integer",
+                "9".repeat(2_000),
+                "1",
+                "'P1M'^^xsd:duration",
+                "'P30D'^^xsd:duration",
+                "'2024'^^xsd:gYear",
+                "'2024-01-01'^^xsd:date",
+                "'2024-01-01T24:00:00'^^xsd:dateTime",
+                "'2024-01-01T00:00:00Z'^^xsd:dateTimeStamp",
+                "'a'@en",
+                "[]");
+        EvaluationDriver driver = startQuery("SELECT ?x (?x < ?y || ?x = ?y AS ?v) { :a :p ?x, ?y } ORDER BY ?x")
+                .readDocument(":a :p " + String.join(", ", literals) + " .");
+        assertThat(driver.getRows().size()).isEqualTo(literals.size() * literals.size());
     }
 
     @Test

@@ -50,7 +50,8 @@ class UntrustedQueryTest {
                 arguments("ASK { FILTER(1" + " +1".repeat(50_000) + ") }", tooLarge, "more than 500 operators"),
                 arguments("ASK { " + "OPTIONAL {}".repeat(10_000) + " }", tooLarge, "more than 500 operators"),
                 arguments("ASK { ?s a" + "/a".repeat(50_000) + " ?o }", tooLarge, "more than 500 operators"),
-                arguments("ASK { ?s a 1" + ",1".repeat(50_000) + " }", tooLarge, "more than 2000 triple patterns"),
+                arguments("ASK { " + "?s a 1. ".repeat(30_000) + " }", tooLarge, "more than 10000 tokens"),
+                arguments("ASK { " + "?s a 1. ".repeat(2_490) + " }", tooLarge, "more than 2000 triple patterns"),
                 arguments("ASK { ?s a []" + ",[]".repeat(1_500) + " }", tooLarge, "more than 1000 variables"),
                 arguments("ASK { FILTER(" + "9".repeat(200_000) + ") }", tooLarge, "more than 1000 characters"),
                 arguments(

@@ -12,6 +12,8 @@ import java.util.TimeZone;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.XMLGregorianCalendar;
 import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
+import org.apache.jena.sparql.util.NodeCmp;
 
 /**
  * The order of ORDER BY, MIN and MAX over term ids; unbound comes first. The common cases compare bytes or one cached
@@ -26,6 +28,8 @@ public final class TermOrder {
         STRING,
         NUMBER,
         DATE_TIME,
+        /** A literal without a value. Jena would still try to compare the values of its list and map datatypes. */
+        OPAQUE,
         OTHER
     }
 
@@ -59,6 +63,10 @@ public final class TermOrder {
         return switch (kind) {
             case IRI, STRING -> compareEncodings(first, second);
             case NUMBER, DATE_TIME -> Double.compare(magnitudes.get(first), magnitudes.get(second));
+            case OPAQUE ->
+                NodeCmp.compareRDFTerms(
+                        context.decodeValue(first).asNode(),
+                        context.decodeValue(second).asNode());
             case OTHER -> 0;
         };
     }
@@ -101,6 +109,9 @@ public final class TermOrder {
             magnitudes.put(term, (double)
                     dateTime.toGregorianCalendar(zone, Locale.ROOT, null).getTimeInMillis());
             return Kind.DATE_TIME;
+        }
+        if (value.isLiteral() && value instanceof NodeValueNode) {
+            return Kind.OPAQUE;
         }
         return value.isString() ? Kind.STRING : Kind.OTHER;
     }

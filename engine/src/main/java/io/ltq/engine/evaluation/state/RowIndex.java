@@ -67,6 +67,7 @@ public final class RowIndex {
     }
 
     int internRow(int[] row) {
+        extendTo(table.getRowCount());
         int bucket = findBucket(row);
         if (buckets[bucket] != 0) {
             return buckets[bucket] - 1;

@@ -20,6 +20,8 @@ public final class RowTable implements Revertible {
     private int[] cells = {};
     private int rowCount;
     private int checkpointRowCount;
+    /** At least the highest value in any interned row. */
+    private int highestValue;
 
     public RowTable(SlotSet slots, StateRegistry registry) {
         this.registry = registry;
@@ -55,7 +57,8 @@ public final class RowTable implements Revertible {
         if (uniqueIndex == null) {
             uniqueIndex = createIndex(slots);
         }
-        return uniqueIndex.internRow(row);
+        // Terms are numbered as they are first seen, so most new rows are known to be new without a lookup.
+        return raiseHighestValue(row) ? addRow(row) : uniqueIndex.internRow(row);
     }
 
     /** Interns {@code row} and returns whether it was new. */
@@ -66,7 +69,11 @@ public final class RowTable implements Revertible {
 
     /** Returns the index of the interned row with the same terms as {@code row}, or {@link #NO_ROW}. */
     public int findInternedRow(int[] row) {
-        return uniqueIndex == null ? NO_ROW : uniqueIndex.findMatch(row);
+        if (uniqueIndex == null) {
+            return NO_ROW;
+        }
+        uniqueIndex.extendTo(rowCount);
+        return uniqueIndex.findMatch(row);
     }
 
     /** Replaces the support of the newest row. */
@@ -114,5 +121,14 @@ public final class RowTable implements Revertible {
     @Override
     public void restoreCheckpoint() {
         truncateTo(checkpointRowCount);
+    }
+
+    /** Returns whether {@code row} has a higher value than all rows interned before it. */
+    private boolean raiseHighestValue(int[] row) {
+        int previous = highestValue;
+        for (int column = 1; column < slotOfColumn.length; column++) {
+            highestValue = Math.max(highestValue, row[slotOfColumn[column]]);
+        }
+        return highestValue > previous;
     }
 }

@@ -19,6 +19,8 @@ import org.apache.jena.sparql.lang.sparql_11.Token;
 final class LimitingTokenizer extends SPARQLParser11TokenManager {
     private static final int MAX_NESTING_DEPTH = 64;
     private static final int MAX_OPERATOR_COUNT = 500;
+    /** The parser recurses once per triple pattern, and takes quadratic time for a list of variables. */
+    private static final int MAX_TOKEN_COUNT = 10_000;
 
     private static final Set<Integer> CHAINING_OPERATORS = Set.of(SC_OR, SC_AND, PLUS, MINUS, STAR, SLASH, VBAR);
     /** The grammar reads {@code ?x +1} as an addition. */
@@ -34,6 +36,7 @@ final class LimitingTokenizer extends SPARQLParser11TokenManager {
     private final int[] commaCounts = new int[MAX_NESTING_DEPTH + 1];
     private int depth;
     private int operatorCount;
+    private int tokenCount;
     private int previousKind;
     private boolean isInValues;
 
@@ -58,6 +61,9 @@ final class LimitingTokenizer extends SPARQLParser11TokenManager {
         Token token = super.getNextToken();
         if (token.kind >= INTEGER && token.kind <= DOUBLE_NEGATIVE) {
             checkValueLength(token, token.image);
+        }
+        if ((!isInValues || token.kind == VAR1 || token.kind == VAR2) && ++tokenCount > MAX_TOKEN_COUNT) {
+            throw createRefusal(token, "the query has more than " + MAX_TOKEN_COUNT + " tokens outside VALUES");
         }
         if (isInValues || token.kind == VALUES) {
             isInValues = token.kind != RBRACE;
