@@ -13,7 +13,10 @@ import java.util.List;
  * @param maxDocumentBytes the bound on one body, before and after content decoding
  * @param maxConnections the bound on connections to all pod servers
  * @param maxFlushInterval for how long a busy event loop collects HTTP/2 requests before it writes them
- * @param hedgeDelay after how long an unanswered request is repeated with a spare permit; zero for never
+ * @param hedgeDelay after how long an unanswered request is repeated with a spare permit; zero for never.
+ *     It ends a homepage 9-19% sooner where slow responses are independent. It is off by default because it adds
+ *     requests and holds a second connection to every stalled pod; turn it on for HTTP/2 pods, a little above their
+ *     usual response times, if CPU is spare. See journal/hedging.md
  * @param extraCaCertificates certificates to trust in addition to the platform's
  */
 public record FetchConfig(

@@ -16,16 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The command-line options for fetching: a picocli mixin for every command that contacts pods. */
 public final class FetchOptions {
-    @Spec
-    private @Nullable CommandSpec ownOptions;
-
     @Spec(Spec.Target.MIXEE)
     private @Nullable CommandSpec command;
 
@@ -131,21 +127,6 @@ public final class FetchOptions {
         } catch (IllegalArgumentException e) {
             throw createError(String.valueOf(e.getMessage()));
         }
-    }
-
-    /** Returns arguments that give another process, in any working directory, the same values. */
-    public List<String> toArguments() {
-        List<String> arguments = new ArrayList<>();
-        for (OptionSpec option : requireNonNull(ownOptions).options()) {
-            Object value = option.getValue();
-            if (value instanceof List<?> values) {
-                values.forEach(element -> arguments.add(option.longestName() + "=" + element));
-            } else if (value != null && !value.equals(false)) {
-                arguments.add(
-                        option.longestName() + "=" + (value instanceof Path path ? path.toAbsolutePath() : value));
-            }
-        }
-        return arguments;
     }
 
     private List<X509Certificate> readCertificates(Path file) {

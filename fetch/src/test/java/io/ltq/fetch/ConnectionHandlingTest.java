@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
+import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -135,6 +136,38 @@ class ConnectionHandlingTest extends LoopbackFixture {
                 .hasOnlyElementsOfType(Fetched.class);
         assertThat(hangingResults).noneMatch(CompletableFuture::isDone);
         assertThat(hanging.calls).hasSizeLessThan(40);
+    }
+
+    /** At first the server stops reading each connection, so that requests stay in the socket buffers. */
+    @Test
+    void discardsBufferedRequestsOnLossOfAuthorityAndRepeatsThemLater() {
+        AtomicInteger permitCount = new AtomicInteger(10);
+        authority = (shard, nowNanos) -> permitCount.get();
+        AtomicBoolean reading = new AtomicBoolean();
+        TestServer server = startServer(Protocol.HTTP_2, call -> {
+            if (reading.get() && call.getConnection().config().isAutoRead()) {
+                call.sendTurtle();
+            } else {
+                call.stopReading();
+            }
+        });
+        List<CompletableFuture<FetchResult>> results = startQuery(
+                createUrls(400, index -> server.getOrigin() + "/" + index + "/doc"),
+                new PodCredential.Bearer("x".repeat(60_000)));
+        await().pollInterval(Duration.ofMillis(5)).until(() -> !server.calls.isEmpty());
+
+        // With authority, this only waits until the event loops have written all that they can.
+        getFetcher().stopUnauthorizedSends().join();
+
+        permitCount.set(0);
+        getFetcher().stopUnauthorizedSends().join();
+        Channel unread = server.calls.get(0).getConnection();
+        await().until(() ->
+                !unread.writeAndFlush(new DefaultHttp2PingFrame(0)).await().isSuccess());
+        reading.set(true);
+        permitCount.set(10);
+
+        assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(Fetched.class);
     }
 
     @Test

@@ -17,23 +17,22 @@ class FetchOptionsTest {
     }
 
     @Test
-    void readsRepeatedAndCommaSeparatedValuesAndPassesThemOn() {
+    void readsRepeatedAndCommaSeparatedValues() {
         FetchOptions options = parseOptions(
                 "--allow-origin",
                 "http://a.test,http://b.test",
                 "--allow-origin=http://c.test",
                 "--allowed-origins-only",
                 "--cache-size-mib=3");
-        FetchOptions copy = parseOptions(options.toArguments().toArray(String[]::new));
 
-        assertThat(copy.toPolicy())
+        assertThat(options.toPolicy())
                 .isEqualTo(new FetchPolicy(
                         List.of(),
                         List.of("http://a.test", "http://b.test", "http://c.test"),
                         List.of(),
                         List.of(),
                         true));
-        assertThat(copy.toConfig().cacheBytes()).isEqualTo(3 << 20);
+        assertThat(options.toConfig().cacheBytes()).isEqualTo(3 << 20);
         assertThat(parseOptions().toConfig()).isEqualTo(FetchConfig.DEFAULT);
     }
 

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
@@ -64,6 +65,14 @@ final class TestServer implements AutoCloseable {
         ChannelFuture sendHalfBody() {
             context.write(createHead(200, 2 * TURTLE.length()));
             return context.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(TURTLE, UTF_8)));
+        }
+
+        void stopReading() {
+            getConnection().config().setAutoRead(false);
+            getConnection().pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void read(ChannelHandlerContext ignored) {}
+            });
         }
 
         Channel getConnection() {

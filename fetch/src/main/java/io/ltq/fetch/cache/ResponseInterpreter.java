@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Maps HTTP responses to the outcomes of the manifest. Confined to one event loop. */
 public final class ResponseInterpreter {
     private static final int MAX_MEMO_SIZE = 512;
+    /** Content types are kept in manifests and logs, which a pod must not be able to inflate. */
+    private static final int MAX_CONTENT_TYPE_LENGTH = 256;
 
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
@@ -111,6 +113,7 @@ public final class ResponseInterpreter {
     }
 
     private static String getContentType(ResponseHead head) {
-        return requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
+        String contentType = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
+        return contentType.substring(0, Math.min(contentType.length(), MAX_CONTENT_TYPE_LENGTH));
     }
 }

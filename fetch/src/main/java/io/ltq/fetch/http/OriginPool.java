@@ -29,7 +29,17 @@ final class OriginPool {
     private static final int MIN_CONCURRENT_ATTEMPTS = 32;
 
     private static final int MAX_CONCURRENT_ATTEMPTS = 128;
-    private static final long CONNECT_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+    private static final long CONNECT_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
+    /**
+     * A server whose listen backlog is full drops a SYN, and TCP repeats it only after a second. So once an origin's
+     * connect time is known, a plain connection attempt is replaced after a multiple of it.
+     */
+    private static final int CONNECT_TIMEOUT_FACTOR = 4;
+
+    private static final long MIN_CONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+
+    /** The running clock's time and total stall at the start of a connection attempt, and its timeout. */
+    private record Attempt(long startNanos, long stalledNanos, long timeoutNanos) {}
 
     final PodHttpClient client;
     final OriginRules rules;
@@ -45,6 +55,8 @@ final class OriginPool {
     private int establishedCount;
     private int attemptCount;
     private long nextAttemptNanos;
+    private long lastEstablishedNanos = -1;
+    private long connectTimeoutNanos = Connector.CONNECT_TIMEOUT_NANOS;
     /** Whether the origin speaks HTTP/2, or may do so until ALPN says otherwise. */
     private boolean multiplexed;
 
@@ -89,7 +101,7 @@ final class OriginPool {
                 count > 0 && hasExchanges();
                 count--) {
             if (client.clock.getNanos() < nextAttemptNanos
-                    || !client.tryReserveConnection(establishedCount + attemptCount)) {
+                    || !client.tryReserveConnection(establishedCount + attemptCount, queue.size())) {
                 return false;
             }
             openConnection();
@@ -111,6 +123,10 @@ final class OriginPool {
         }
     }
 
+    boolean needsIdleConnections() {
+        return !queue.isEmpty();
+    }
+
     void removeConnection(Connection connection) {
         available.remove(connection);
         establishedCount--;
@@ -121,20 +137,18 @@ final class OriginPool {
 
     private void openConnection() {
         attemptCount++;
-        long stalledNanos = client.clock.getStalledNanos();
+        Attempt attempt = new Attempt(client.clock.updateTime(), client.clock.getStalledNanos(), connectTimeoutNanos);
         Connector connector = client.connector;
         connector
-                .applyTimeout(connector.openChannel(rules, TlsContexts.HTTP_2_OR_1), Connector.CONNECT_TIMEOUT_NANOS)
+                .applyTimeout(connector.openChannel(rules, TlsContexts.HTTP_2_OR_1), attempt.timeoutNanos())
                 .thenCompose(this::startProtocol)
                 .whenComplete((connection, error) -> {
                     attemptCount--;
                     client.clock.updateTime();
                     if (error == null) {
-                        addConnection(connection);
+                        addConnection(connection, attempt);
                     } else {
-                        handleConnectError(
-                                requireNonNullElse(error.getCause(), error),
-                                client.clock.getStalledNanos() - stalledNanos);
+                        handleConnectError(requireNonNullElse(error.getCause(), error), attempt);
                     }
                     requestDispatch();
                     removeIfUnused();
@@ -159,8 +173,18 @@ final class OriginPool {
                 });
     }
 
-    private void addConnection(Connection connection) {
+    private void adaptConnectTimeout(Attempt attempt) {
+        long timeoutNanos = CONNECT_TIMEOUT_FACTOR * (client.clock.getNanos() - attempt.startNanos());
+        if (!origin.secure() && !multiplexed) {
+            connectTimeoutNanos =
+                    Math.min(Math.max(timeoutNanos, MIN_CONNECT_TIMEOUT_NANOS), Connector.CONNECT_TIMEOUT_NANOS);
+        }
+    }
+
+    private void addConnection(Connection connection, Attempt attempt) {
+        adaptConnectTimeout(attempt);
         establishedCount++;
+        lastEstablishedNanos = client.clock.getNanos();
         updateConnection(connection, true, true);
         client.addConnection(connection);
         if (!connection.isClosed()) {
@@ -168,12 +192,19 @@ final class OriginPool {
         }
     }
 
-    /** The exchanges fail only if the origin is at fault and has no other connection that may serve them. */
-    private void handleConnectError(Throwable error, long stalledNanos) {
+    /** The exchanges fail only if the origin is at fault and neither has nor has meanwhile accepted a connection. */
+    private void handleConnectError(Throwable error, Attempt attempt) {
         client.resources.releaseConnection();
         LOG.debug("Cannot connect to {}: {}", rules.origin(), error.toString());
+        boolean acceptedOthers = lastEstablishedNanos >= attempt.startNanos();
+        boolean abandonedEarly =
+                error instanceof TimeoutException && attempt.timeoutNanos() < Connector.CONNECT_TIMEOUT_NANOS;
+        if (abandonedEarly && !acceptedOthers) {
+            adaptConnectTimeout(attempt);
+        }
+        long stalledNanos = client.clock.getStalledNanos() - attempt.stalledNanos();
         boolean localFault = error instanceof ChannelException || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4;
-        if (localFault || establishedCount > 0) {
+        if (localFault || abandonedEarly || acceptedOthers || establishedCount > 0) {
             nextAttemptNanos = client.clock.getNanos() + CONNECT_BACKOFF_NANOS;
             queue.addAll(newConnectionQueue);
             newConnectionQueue.clear();

@@ -35,7 +35,7 @@ public final class PodHttpClient implements AutoCloseable {
      * busy origins evict each other's connections in turn, and reconnecting makes the overload worse.
      */
     private static final long EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(500);
-    /** The same for an origin with fewer connections than one pod has permits, which cannot wait for its own. */
+    /** The same for an origin with more waiting requests than connections, or with hardly any connections. */
     private static final long URGENT_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
     /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */
     private static final int ORIGIN_SHARE_FACTOR = 8;
@@ -133,13 +133,14 @@ public final class PodHttpClient implements AutoCloseable {
         unflushedChannels.add(channel);
     }
 
-    /** Reserves a file descriptor for an origin that already holds {@code heldCount}. */
-    boolean tryReserveConnection(int heldCount) {
+    /** Reserves a file descriptor for an origin that holds {@code heldCount} and has {@code waitingCount} requests. */
+    boolean tryReserveConnection(int heldCount, int waitingCount) {
         if (heldCount > ORIGIN_SHARE_FACTOR * (getUnusedCount() - 1L)) {
             return false;
         }
         if (heldCount >= SendAuthority.POD_PERMIT_COUNT) {
-            return (!isNearLimit() || closeIdleConnection(EVICTION_IDLE_NANOS)) && resources.tryReserveConnection();
+            long minIdleNanos = waitingCount > heldCount ? URGENT_EVICTION_IDLE_NANOS : EVICTION_IDLE_NANOS;
+            return (!isNearLimit() || closeIdleConnection(minIdleNanos)) && resources.tryReserveConnection();
         }
         return resources.tryReserveConnection()
                 || (closeIdleConnection(URGENT_EVICTION_IDLE_NANOS) && resources.tryReserveConnection());
@@ -195,10 +196,13 @@ public final class PodHttpClient implements AutoCloseable {
     }
 
     private boolean closeIdleConnection(long minIdleNanos) {
-        if (idleConnections.isEmpty() || clock.getNanos() - idleConnections.first().idleSinceNanos < minIdleNanos) {
+        Connection oldest = idleConnections.isEmpty() ? null : idleConnections.first();
+        if (oldest == null
+                || clock.getNanos() - oldest.idleSinceNanos < minIdleNanos
+                || oldest.pool.needsIdleConnections()) {
             return false;
         }
-        idleConnections.first().closeConnection(null);
+        oldest.closeConnection(null);
         return true;
     }
 }

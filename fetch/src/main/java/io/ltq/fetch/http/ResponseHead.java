@@ -34,12 +34,13 @@ public final class ResponseHead {
         this.status = status;
     }
 
-    /** Stores a field if it is one that the fetcher reads. Repeated fields are joined with commas. */
+    /** Stores a field if it is one that the fetcher reads. Repeated fields, except Content-Type, are joined. */
     public void addField(CharSequence name, CharSequence value) {
         int length = name.length();
         for (int index = 0; index < NAMES.length; index++) {
             if (NAMES[index].length() == length && NAMES[index].contentEqualsIgnoreCase(name)) {
-                values[index] = values[index] == null ? value.toString() : values[index] + "," + value;
+                boolean replaces = values[index] == null || FIELDS[index] == Field.CONTENT_TYPE;
+                values[index] = replaces ? value.toString() : values[index] + "," + value;
                 return;
             }
         }

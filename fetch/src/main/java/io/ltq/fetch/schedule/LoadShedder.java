@@ -59,6 +59,9 @@ final class LoadShedder {
     }
 
     private boolean shedExcess(Pod pod, FairQueue queue) {
+        if (queue.getUserCount() < MIN_USER_COUNT) {
+            return false;
+        }
         List<PodRequest> requests = queue.listRequests();
         boolean manyUsers = queue.getUserCount() >= MIN_USER_COUNT;
         int waitDivisor = pod.overloadLevel >= SUSTAINED_OVERLOAD_LEVEL ? 2 : 1;

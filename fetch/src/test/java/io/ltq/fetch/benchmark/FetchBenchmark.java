@@ -40,7 +40,7 @@ public final class FetchBenchmark {
     private static final int LOOP_COUNT = 4;
     private static final int SESSIONS_PER_LOOP = 375;
     private static final int DOCUMENTS_PER_VISIT = 3;
-    private static final int WARMUP_SECONDS = 7;
+    private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 7);
     private static final int MEASURED_SECONDS = 4;
 
     private final LongAdder readCount = new LongAdder();
