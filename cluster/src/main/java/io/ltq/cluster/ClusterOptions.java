@@ -3,7 +3,6 @@ package io.ltq.cluster;
 import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.cluster.peer.PeerConfig;
 import java.time.Duration;
-import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The command-line options that tune membership and the peer transport. */
@@ -43,14 +42,5 @@ public final class ClusterOptions {
 
     public Duration getMaxFlushInterval() {
         return Duration.ofMillis(maxFlushIntervalMs);
-    }
-
-    /** Returns the arguments that give another process these settings. */
-    public List<String> toArguments() {
-        return List.of(
-                "--lease-ms=" + leaseMs,
-                "--removal-timeout-ms=" + removalTimeoutMs,
-                "--standby-permits=" + standbyPermitCount,
-                "--peer-flush-interval-ms=" + maxFlushIntervalMs);
     }
 }
