@@ -69,7 +69,7 @@ public final class LocalEnsemble implements AutoCloseable {
     }
 
     /** Searches below the ephemeral range, so that no outgoing connection takes a port during a restart. */
-    private static int findFreePortRange(int portCount) {
+    public static int findFreePortRange(int portCount) {
         while (true) {
             int basePort = ThreadLocalRandom.current().nextInt(15_500, 16_000 - portCount);
             if (IntStream.range(basePort, basePort + portCount).allMatch(LocalEnsemble::isPortFree)) {

@@ -23,8 +23,7 @@ final class PeerTestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     static final String ORIGIN = "http://127.0.0.1:1";
 
-    private static final FetchPolicy POLICY =
-            new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(), List.of(), List.of(), true);
+    static final FetchPolicy POLICY = new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(), List.of(), List.of(), true);
 
     private final List<Node> nodes = new ArrayList<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
