@@ -1,0 +1,74 @@
+// Presents the rows of a homepage query as posts. Such a query has one row per like or comment, or their counts.
+import type { Bindings } from "@ltq/client";
+import { createElement, createIsolatedText, createLink } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const VISIBLE_COMMENT_COUNT = 2;
+const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export interface Post {
+  firstRow: Bindings;
+  likers: Set<string>;
+  commentTextsById: Map<string, string>;
+}
+
+export function isFeedQuery(variables: readonly string[]): boolean {
+  return ["post", "text", "authorName"].every((variable) => variables.includes(variable));
+}
+
+/** Returns the posts in the order of their first rows. */
+export function groupPosts(rows: readonly Bindings[]): Post[] {
+  const postsByIri = new Map<string | undefined, Post>();
+  for (const row of rows) {
+    const post: Post = postsByIri.get(row.post?.value) ?? {
+      firstRow: row,
+      likers: new Set(),
+      commentTextsById: new Map(),
+    };
+    postsByIri.set(row.post?.value, post);
+    if (row.liker) post.likers.add(row.liker.value);
+    if (row.commentText) post.commentTextsById.set((row.comment ?? row.commentText).value, row.commentText.value);
+  }
+  return [...postsByIri.values()];
+}
+
+export function createPostElement({ firstRow, likers, commentTextsById }: Post): HTMLElement {
+  const authorName = firstRow.authorName?.value ?? "";
+  const counts = {
+    like: Number(firstRow.likeCount?.value ?? likers.size),
+    comment: Number(firstRow.commentCount?.value ?? commentTextsById.size),
+  };
+  const heading = createElement(
+    "p",
+    "inline-list",
+    createElement("b", "", createIsolatedText(authorName)),
+    createLink(firstRow.post?.value ?? "", firstRow.created ? formatDate(firstRow.created.value) : "Post"),
+    ...Object.entries(counts)
+      .filter(([, count]) => count > 0)
+      .map(([noun, count]) => createElement("span", "muted", formatCount(count, noun))),
+  );
+  const text = createElement("p", "", createIsolatedText(firstRow.text?.value ?? ""));
+  const comments = [...commentTextsById.values()]
+    .slice(0, VISIBLE_COMMENT_COUNT)
+    .map((comment) => createElement("blockquote", "", createIsolatedText(comment)));
+  return createElement(
+    "article",
+    "post",
+    createAvatar(authorName),
+    createElement("div", "stack", heading, text, ...comments),
+  );
+}
+
+function createAvatar(name: string): HTMLElement {
+  const characters = Array.from(name.slice(0, 32));
+  const hue = characters.reduce((hash, character) => (hash * 31 + character.charCodeAt(0)) % 360, 0);
+  const avatar = createElement("span", "avatar", characters[0] ?? "");
+  avatar.ariaHidden = "true";
+  avatar.style.setProperty("--hue", String(hue));
+  return avatar;
+}
+
+function formatDate(lexicalForm: string): string {
+  const epochMs = /^\d{4}-\d\d-\d\dT/.test(lexicalForm) ? Date.parse(lexicalForm) : NaN;
+  return Number.isNaN(epochMs) ? lexicalForm : DATE_FORMAT.format(epochMs);
+}

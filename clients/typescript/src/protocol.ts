@@ -1,0 +1,168 @@
+// The JSON bodies of the HTTP API. /openapi.json is their reference.
+
+export type RdfTerm =
+  { type: "uri" | "bnode"; value: string } | { type: "literal"; value: string; datatype?: string; "xml:lang"?: string };
+
+/** One row, by variable name without "?". An unbound variable is absent. */
+export type Bindings = Partial<Record<string, RdfTerm>>;
+
+export type Completeness = "complete" | "partial";
+
+export type Rule = "query" | "path" | "match" | "solid" | "all" | "none";
+
+export interface Reachability {
+  rule?: Rule;
+  /** A SPARQL property path, for the rule `path`. */
+  path?: string;
+  /** URL prefixes that narrow the rule. */
+  within?: string[];
+}
+
+export type PodCredential =
+  | { type: "bearer"; token: string }
+  | { type: "dpop"; token: string; privateJwk: object }
+  | { type: "client_credentials"; issuer: string; clientId: string; clientSecret: string };
+
+export interface QueryRequest {
+  query: string;
+  seeds?: string[];
+  reachability?: Reachability;
+  maxDocuments?: number;
+  timeoutMs?: number;
+  fetchTimeoutMs?: number;
+  maxAgeSeconds?: number;
+  previewRows?: number;
+  podCredential?: PodCredential;
+}
+
+export type FailureReason =
+  "timeout" | "unreachable" | "http_error" | "parse_error" | "too_large" | "too_many_redirects" | "credential_rejected";
+
+export type SkipReason =
+  | "max_documents"
+  | "deadline"
+  | "pod_rate_limit"
+  | "pod_unavailable"
+  | "limit_reached"
+  | "cancelled"
+  | "blocked_address"
+  | "credential_withheld";
+
+export type Reason = FailureReason | SkipReason;
+
+export type ManifestEntry = { url: string; discoveredFrom?: string } & (
+  | { outcome: "read"; sha256: string; access: "anonymous" | "credentialed"; fetchedAt: string }
+  | { outcome: "redirected"; location: string }
+  | { outcome: "denied" | "absent"; httpStatus: number }
+  | { outcome: "not_rdf"; contentType?: string }
+  | { outcome: "failed"; reason: FailureReason; httpStatus?: number }
+  | { outcome: "skipped"; reason: SkipReason }
+);
+
+export type Outcome = ManifestEntry["outcome"];
+
+export type OutcomeCounts = Partial<Record<Outcome, number>>;
+
+export interface AcceptedEvent {
+  type: "accepted";
+  id: string;
+  form: "select" | "ask" | "construct" | "describe";
+  variables: string[];
+  seeds: string[];
+  reachability: Reachability;
+}
+
+/** A final row. `rank` is its index in the sorted list at the time of its arrival. */
+export interface RowEvent {
+  type: "row";
+  offset: number;
+  rank: number;
+  bindings: Bindings;
+}
+
+/** The first rows of the answer over the documents read so far. It replaces the previous preview. */
+export interface PreviewEvent {
+  type: "preview";
+  rows: Bindings[];
+}
+
+export interface ProgressEvent {
+  type: "progress";
+  documentsRead: number;
+  documentsPending: number;
+  counts: OutcomeCounts;
+}
+
+export interface EndEvent {
+  type: "end";
+  status: Completeness;
+  rowCount: number;
+  counts: OutcomeCounts;
+  reasons: Partial<Record<Reason, number>>;
+  unreadSeeds: string[];
+  unmatchedPatterns: string[];
+}
+
+/** The server's `error` event is not a member: the client throws it as an LtqError. */
+export type QueryEvent = AcceptedEvent | RowEvent | PreviewEvent | ProgressEvent | EndEvent;
+
+export interface QueryStatus {
+  id: string;
+  state: "running" | "interrupted" | "ended" | "failed";
+  node?: string;
+  status?: Completeness;
+  rowCount: number;
+  documentsRead: number;
+  documentsPending: number;
+  explanation?: string;
+}
+
+export interface Manifest {
+  id: string;
+  status: Completeness;
+  rowCount: number;
+  query: string;
+  seeds: string[];
+  reachability: Reachability;
+  documents: ManifestEntry[];
+}
+
+export interface RowPage {
+  id: string;
+  status: Completeness;
+  variables: string[];
+  /** Counts all rows of the query. */
+  rowCount: number;
+  start: number;
+  rows: Bindings[];
+}
+
+export interface PodLoad {
+  pod: string;
+  demandPerSecond: number;
+  queueLength: number;
+}
+
+export interface NodeLoad {
+  ready: boolean;
+  runningQueryCount: number;
+  utilization: number;
+  /** From 1 on, the node refuses new queries. */
+  pressure: number;
+  hottestPods: PodLoad[];
+}
+
+export interface NodeStatus {
+  id: string;
+  url: string;
+  safeToStop: boolean;
+  /** Absent if the node did not respond. */
+  load?: NodeLoad;
+}
+
+export interface ClusterStatus {
+  nodes: NodeStatus[];
+  hottestPods: PodLoad[];
+  ledgerCount: number;
+  underReplicatedLedgerCount: number;
+}

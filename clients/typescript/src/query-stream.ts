@@ -1,0 +1,140 @@
+import { parseJsonObject, splitLines, type Problem } from "./decoding.js";
+import { LtqError } from "./error.js";
+import { formatQueryPath, QUERIES_PATH } from "./paths.js";
+import type {
+  AcceptedEvent,
+  Bindings,
+  EndEvent,
+  PodCredential,
+  QueryEvent,
+  QueryRequest,
+  RowEvent,
+} from "./protocol.js";
+import type { ApiRequest, RetryingCall } from "./retrying-call.js";
+
+export interface QueryResult extends Omit<AcceptedEvent, "type">, Omit<EndEvent, "type"> {
+  /** All rows in final order. */
+  rows: readonly Bindings[];
+}
+
+/** A query to submit, or an existing one. */
+type StreamSource = { request: QueryRequest } | { id: string; podCredential: PodCredential | undefined };
+
+type WireEvent = QueryEvent | ({ type: "error" } & Problem);
+
+/**
+ * The events of one query, over as many connections as it takes. It can be iterated once.
+ * Invariant: `accepted` comes first and once, each row comes once, and the iteration yields `end` or throws.
+ */
+export class QueryStream implements AsyncIterable<QueryEvent> {
+  readonly #call: RetryingCall;
+  readonly #rows: Bindings[] = [];
+  #source: StreamSource;
+  #preview: readonly Bindings[] | undefined;
+  #accepted: AcceptedEvent | undefined;
+  #isStarted = false;
+
+  constructor(call: RetryingCall, source: StreamSource) {
+    this.#call = call;
+    this.#source = source;
+  }
+
+  /** The query's id, from the `accepted` event on. */
+  get id(): string | undefined {
+    return this.#accepted?.id;
+  }
+
+  /** The final rows so far, in ORDER BY order. The array is updated in place. */
+  get rows(): readonly Bindings[] {
+    return this.#rows;
+  }
+
+  /** The latest preview, until `end`. Render `preview ?? rows`. */
+  get preview(): readonly Bindings[] | undefined {
+    return this.#preview;
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<QueryEvent, void> {
+    if (this.#isStarted) throw new TypeError("a QueryStream can be iterated only once");
+    this.#isStarted = true;
+    for (;;) {
+      try {
+        yield* this.#readConnection();
+        return;
+      } catch (error) {
+        await this.#call.prepareRetry(error);
+      }
+    }
+  }
+
+  /** Iterates the stream to its end. */
+  async collectResult(): Promise<QueryResult> {
+    for await (const event of this) {
+      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.#rows };
+    }
+    throw new LtqError("invalid_response", "the stream had no accepted event");
+  }
+
+  async *#readConnection(): AsyncGenerator<QueryEvent, void> {
+    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true }));
+    for await (const line of lines) {
+      const event = parseJsonObject(line) as WireEvent;
+      if (event.type === "error") throw new LtqError(event.code, event.detail);
+      if (event.type !== "accepted") this.#call.resetBackoff();
+      // Reading the end of the body keeps the connection reusable. The result is valid even if that fails.
+      if (event.type === "end") await lines.next().catch(() => undefined);
+      this.#call.throwIfAborted();
+      if (this.#applyEvent(event)) yield event;
+      if (event.type === "end") return;
+    }
+    throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
+  }
+
+  #createRequest(): ApiRequest {
+    if ("request" in this.#source) return { method: "POST", path: QUERIES_PATH, body: this.#source.request };
+    const { id, podCredential } = this.#source;
+    const path = formatQueryPath(id, "/results", { offset: this.#rows.length });
+    return podCredential ? { method: "POST", path, body: { podCredential } } : { method: "GET", path };
+  }
+
+  /** Returns false for an event that the caller must not see: a repeated `accepted`, or one of an unknown type. */
+  #applyEvent(event: QueryEvent): boolean {
+    switch (event.type) {
+      case "accepted":
+        if (this.#accepted) return false;
+        this.#accepted = event;
+        if ("request" in this.#source) {
+          this.#source = { id: event.id, podCredential: this.#source.request.podCredential };
+        }
+        return true;
+      case "row":
+        this.#insertRow(event);
+        return true;
+      case "preview":
+        this.#preview = event.rows;
+        return true;
+      case "progress":
+        return true;
+      case "end":
+        this.#requireRowCount("rowCount", event.rowCount);
+        this.#preview = undefined;
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  #insertRow({ offset, rank, bindings }: RowEvent): void {
+    this.#requireRowCount("offset", offset);
+    if (!(rank >= 0 && rank <= offset)) {
+      throw new LtqError("invalid_response", `expected rank in [0, ${offset}], got ${rank}`);
+    }
+    this.#rows.splice(rank, 0, bindings);
+  }
+
+  #requireRowCount(field: string, value: number): void {
+    if (value !== this.#rows.length) {
+      throw new LtqError("invalid_response", `expected ${field} ${this.#rows.length}, got ${value}`);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+import { joinChunks, parseProblem } from "./decoding.js";
+import { LtqError } from "./error.js";
+import { Exchange } from "./exchange.js";
+import type { CallOptions, ClientConfig } from "./options.js";
+import type { ServerSelector } from "./server-selector.js";
+
+const BACKOFF_STEP_MS = 50;
+const MAX_BACKOFF_MS = 250;
+const DEFAULT_RETRY_AFTER_MS = 1000;
+const MAX_BUSY_BACKOFF_MS = 8000;
+
+export interface ApiRequest {
+  method: "GET" | "POST" | "DELETE";
+  path: string;
+  body?: object;
+  isEventStream?: boolean;
+}
+
+/** The attempts of one API call. It selects the server and token of each, and decides whether and when to retry. */
+export class RetryingCall {
+  readonly #config: ClientConfig;
+  readonly #selector: ServerSelector;
+  readonly #options: CallOptions;
+  #server: string;
+  #responseTimeoutMs: number;
+  #firstFailureMs: number | undefined;
+  #failureCount = 0;
+  #tokenState: "current" | "rejected" | "refreshed" = "current";
+
+  constructor(config: ClientConfig, selector: ServerSelector, options: CallOptions) {
+    this.#config = config;
+    this.#selector = selector;
+    this.#options = options;
+    this.#server = selector.selectServer();
+    this.#responseTimeoutMs = config.responseTimeoutMs;
+  }
+
+  /** Makes one attempt, and yields the body of a successful response in chunks. */
+  async *sendRequest(request: ApiRequest): AsyncGenerator<string, void> {
+    const headers = await this.#createHeaders(request);
+    const body = request.body && JSON.stringify(request.body);
+    const exchange = new Exchange(this.#server + request.path, this.#options.signal);
+    try {
+      const response = await exchange.sendRequest({ method: request.method, headers, body }, this.#responseTimeoutMs);
+      const readTimeoutMs = request.isEventStream ? this.#config.silenceTimeoutMs : this.#responseTimeoutMs;
+      const chunks = exchange.readBody(response, readTimeoutMs);
+      if (!response.ok) throw parseProblem(response, await joinChunks(chunks));
+      yield* chunks;
+    } finally {
+      exchange.close();
+      if (exchange.timedOut) this.#responseTimeoutMs *= 2;
+    }
+  }
+
+  /** Waits until the next attempt is due, or throws `error` if it is final. */
+  async prepareRetry(error: unknown): Promise<void> {
+    this.throwIfAborted();
+    if (!(error instanceof LtqError)) throw error;
+    if (error.code === "unavailable") this.#selector.recordFailure(this.#server);
+    this.#failureCount++;
+    this.#firstFailureMs ??= performance.now();
+    const delayMs = this.#computeDelayMs(error, performance.now() - this.#firstFailureMs);
+    if (delayMs === undefined) throw error;
+    if (error.code === "invalid_token") this.#tokenState = "rejected";
+    this.#options.onRetry?.(error, delayMs);
+    await waitForDelay(delayMs, this.#options.signal);
+    this.#server = this.#selector.selectServer();
+  }
+
+  /** Called when a stream makes progress, so that each of its outages has the full retry budget. */
+  resetBackoff(): void {
+    this.#firstFailureMs = undefined;
+    this.#failureCount = 0;
+    this.#tokenState = "current";
+    this.#responseTimeoutMs = this.#config.responseTimeoutMs;
+  }
+
+  throwIfAborted(): void {
+    this.#options.signal?.throwIfAborted();
+  }
+
+  /** Returns undefined if `error` is final. */
+  #computeDelayMs(error: LtqError, outageMs: number): number | undefined {
+    const jitterFactor = 1 + Math.random() / 2;
+    switch (error.code) {
+      case "unavailable": {
+        // Retry-After counts whole seconds and concerns only the node that sent it.
+        const backoffMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS);
+        return outageMs < this.#config.retryTimeoutMs ? backoffMs * jitterFactor : undefined;
+      }
+      case "busy": {
+        const backoffMs = Math.min(BACKOFF_STEP_MS * 2 ** this.#failureCount, MAX_BUSY_BACKOFF_MS);
+        const delayMs = Math.max(error.retryAfterMs ?? DEFAULT_RETRY_AFTER_MS, backoffMs) * jitterFactor;
+        return outageMs + delayMs <= this.#config.busyTimeoutMs ? delayMs : undefined;
+      }
+      case "invalid_token":
+        return this.#tokenState === "current" ? 0 : undefined;
+      default:
+        return undefined;
+    }
+  }
+
+  async #createHeaders(request: ApiRequest): Promise<Headers> {
+    const headers = new Headers({ Accept: request.isEventStream ? "application/x-ndjson" : "application/json" });
+    if (request.body) headers.set("Content-Type", "application/json");
+    const refresh = this.#tokenState === "rejected";
+    if (refresh) this.#tokenState = "refreshed";
+    const token = (await this.#config.getToken({ refresh }))?.trim();
+    if (!token) return headers;
+    // The error of Headers.set would contain the token.
+    if (!/^[ -~]+$/.test(token)) {
+      throw new LtqError("invalid_token", "the token must consist of printable ASCII characters");
+    }
+    headers.set("Authorization", `Bearer ${token}`);
+    return headers;
+  }
+}
+
+async function waitForDelay(delayMs: number, signal: AbortSignal | undefined): Promise<void> {
+  signal?.throwIfAborted();
+  await new Promise<void>((resolve) => {
+    const endWait = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", endWait);
+      resolve();
+    };
+    const timer = setTimeout(endWait, delayMs);
+    signal?.addEventListener("abort", endWait);
+  });
+  signal?.throwIfAborted();
+}

@@ -1,0 +1,75 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { LtqClient, LtqError } from "@ltq/client";
+import { respondWith, respondWithProblem, startMockNode } from "./mock-server.js";
+
+test("encodes the ids and parameters of each call", async (context) => {
+  const node = await startMockNode(context, respondWith({ id: "q1" }));
+  const client = new LtqClient({ servers: [`${node.url}/ltq`] });
+  assert.deepEqual(await client.getStatus("a/b"), { id: "q1" });
+  await client.cancelQuery("q1");
+  await client.getRows("q1", { start: 0, limit: 5 });
+  await client.getManifest("q1");
+  await client.getManifest("q1", { outcomes: ["failed", "skipped"], urlPrefix: "https://a.example/?b&c" });
+  await client.getClusterStatus();
+  assert.deepEqual(
+    node.requests.map((request) => request.line),
+    [
+      "GET /ltq/v1/queries/a%2Fb",
+      "DELETE /ltq/v1/queries/q1",
+      "GET /ltq/v1/queries/q1/rows?start=0&limit=5",
+      "GET /ltq/v1/queries/q1/manifest",
+      "GET /ltq/v1/queries/q1/manifest?outcome=failed%2Cskipped&urlPrefix=https%3A%2F%2Fa.example%2F%3Fb%26c",
+      "GET /ltq/v1/cluster",
+    ],
+  );
+});
+
+test("alternates between nodes and avoids one that failed", async (context) => {
+  context.mock.method(performance, "now", () => 1);
+  const nodes = [
+    await startMockNode(context, (response) => response.write('{"id":', () => response.destroy())),
+    await startMockNode(context, respondWith({})),
+    await startMockNode(context, respondWith({})),
+  ];
+  const client = new LtqClient({ servers: nodes.map((node) => node.url) });
+  for (let index = 0; index < 6; index++) await client.getStatus("q1");
+  assert.deepEqual(
+    nodes.map((node) => node.requests.length),
+    [1, 3, 3],
+  );
+});
+
+test("doubles the response timeout until a slow node responds", async (context) => {
+  const node = await startMockNode(context, (response) => setTimeout(() => response.end('{"id":"q1"}'), 300));
+  const client = new LtqClient({ servers: [node.url], responseTimeoutMs: 100 });
+  assert.equal((await client.getStatus("q1")).id, "q1");
+});
+
+test("refreshes a rejected token only once", async (context) => {
+  const node = await startMockNode(context, respondWithProblem(401, "invalid_token"));
+  const client = new LtqClient({ servers: [node.url], getToken: ({ refresh }) => (refresh ? "new" : "old") });
+  await assert.rejects(client.getStatus("q1"), { code: "invalid_token", message: "detail of invalid_token" });
+  assert.deepEqual(
+    node.requests.map((request) => request.authorization),
+    ["Bearer old", "Bearer new"],
+  );
+});
+
+test("keeps a malformed token out of the error", async (context) => {
+  const node = await startMockNode(context, respondWith({}));
+  await assert.rejects(
+    new LtqClient({ servers: [node.url], getToken: () => "secret\nvalue" }).getStatus("q1"),
+    (error) => error instanceof LtqError && error.code === "invalid_token" && !inspect(error).includes("secret"),
+  );
+});
+
+test("names an invalid option", () => {
+  assert.throws(() => new LtqClient({ servers: [] }), /at least one URL/);
+  assert.throws(() => new LtqClient({ servers: ["ltq.example:8080"] }), /got "ltq.example:8080"/);
+  assert.throws(
+    () => new LtqClient({ servers: ["https://ltq.example"], silenceTimeoutMs: Infinity }),
+    /silenceTimeoutMs/,
+  );
+});
