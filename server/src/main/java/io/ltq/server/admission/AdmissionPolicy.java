@@ -79,6 +79,11 @@ final class AdmissionPolicy {
             .executor(Runnable::run)
             .build();
     private final Map<String, UserLoad> users = new HashMap<>();
+    private final BurstAllowance ordinaryBurst = new BurstAllowance(0.2);
+
+    /** Its lower bound keeps a heavy user's limit above {@link #BALANCING_PRESSURE}, so that idle peers are used. */
+    private final BurstAllowance heavyUserBurst = new BurstAllowance(0.5);
+
     private double backlog;
     private double runningCharge;
     private double workSinceSample;
@@ -93,7 +98,9 @@ final class AdmissionPolicy {
     synchronized @Nullable Ticket tryAdmitQuery(String user, int templateHash, int maxDocuments) {
         UserLoad load = users.get(user);
         boolean heavy = load != null && load.queryCount > 1 && load.charge > HEAVY_USER_SHARE * runningCharge;
-        return getPressure() < (heavy ? HEAVY_USER_PRESSURE : 1) ? admitQuery(user, templateHash, maxDocuments) : null;
+        boolean admitted = getPressure() < (heavy ? HEAVY_USER_PRESSURE * heavyUserBurst.getShare() : 1);
+        (heavy ? heavyUserBurst : ordinaryBurst).recordDecision(admitted);
+        return admitted ? admitQuery(user, templateHash, maxDocuments) : null;
     }
 
     /** Admits a query whatever the load. */
@@ -133,6 +140,8 @@ final class AdmissionPolicy {
                     sample.intervalSeconds(), workSinceSample / sample.intervalSeconds(), sample.utilization());
         }
         workSinceSample = 0;
+        ordinaryBurst.forgetDecisions(sample.intervalSeconds());
+        heavyUserBurst.forgetDecisions(sample.intervalSeconds());
         double drained = targetUtilization * capacity.getCapacity() * sample.intervalSeconds();
         // The work of ended queries is done, however low the capacity estimate is.
         backlog = Math.max(0, Math.min(backlog - drained, runningCharge));
@@ -142,7 +151,8 @@ final class AdmissionPolicy {
 
     /** Returns the used share of the scarcest limit. It is 0 while no query runs, whatever else loads the machine. */
     synchronized double getPressure() {
-        return isIdle() ? 0 : Math.max(resourcePressure, backlog / (BURST_SECONDS * capacity.getBurstCapacity()));
+        double bucketSize = BURST_SECONDS * ordinaryBurst.getShare() * capacity.getBurstCapacity();
+        return isIdle() ? 0 : Math.max(resourcePressure, backlog / bucketSize);
     }
 
     /** Returns the pressure below which a peer should run a new query instead of this node; 0 if none should. */

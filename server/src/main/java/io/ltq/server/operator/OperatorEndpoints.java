@@ -115,10 +115,12 @@ public final class OperatorEndpoints {
         PolicyUpdate update = call.decodeJson(PolicyUpdate.class);
         Integer version = update.version();
         FetchPolicy policy = update.policy();
-        if (version == null
-                || policy == null
-                || call.decodeJson(JsonNode.class).path("policy").size()
-                        != FetchPolicy.class.getRecordComponents().length) {
+        long fieldCount = call.decodeJson(JsonNode.class)
+                .path("policy")
+                .valueStream()
+                .filter(value -> !value.isNull())
+                .count();
+        if (version == null || policy == null || fieldCount != FetchPolicy.class.getRecordComponents().length) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
         }

@@ -74,13 +74,11 @@ final class ProtocolRequests {
         String rule = parameters.findValue("rule");
         String path = parameters.findValue("path");
         List<String> within = parameters.findValues("within");
-        if (rule != null) {
-            return new Reachability(Parameters.parseConstant("rule", rule, Reachability.Rule.values()), path, within);
+        if (rule == null && path == null && within == null) {
+            return null;
         }
-        if (path != null) {
-            return new Reachability(Reachability.Rule.PATH, path, within);
-        }
-        return within == null ? null : new Reachability(Reachability.Rule.QUERY, null, within);
+        return new Reachability(
+                rule == null ? null : Parameters.parseConstant("rule", rule, Reachability.Rule.values()), path, within);
     }
 
     private static LtqException createUpdateRefusal() {

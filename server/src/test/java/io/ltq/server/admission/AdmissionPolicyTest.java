@@ -33,6 +33,13 @@ class AdmissionPolicyTest {
     }
 
     @Test
+    void clearsTheQueueThatTheOnsetOfOverloadLeaves() {
+        SimulatedCluster cluster = new SimulatedCluster(6, 50);
+        cluster.runClients(30, new Client(null, 10));
+        assertThat(cluster.getMedianDelaySeconds()).isLessThan(0.75);
+    }
+
+    @Test
     void limitsASimultaneousBurstToAFewSecondsOfWork() {
         SimulatedCluster cluster = new SimulatedCluster(1, 50);
         cluster.runClients(60);

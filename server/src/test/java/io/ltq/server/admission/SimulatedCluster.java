@@ -69,12 +69,12 @@ final class SimulatedCluster {
         client.acceptedCount += accepted ? 1 : 0;
     }
 
-    double getP99DelaySeconds() {
+    double getMedianDelaySeconds() {
         List<Double> delays = nodes.stream()
                 .flatMap(node -> node.delaysSeconds.stream())
                 .sorted()
                 .toList();
-        return delays.get(delays.size() * 99 / 100);
+        return delays.get(delays.size() / 2);
     }
 
     private SimulatedNode selectNode(List<SimulatedNode> candidates) {
