@@ -181,7 +181,7 @@ final class FetchLoop implements SchedulerHost {
                 ? maxFlushIntervalNanos * Math.min(demand, FULL_BATCHING_DEMAND) / FULL_BATCHING_DEMAND
                 : unbatchedPeriodNanos;
         eventLoop.schedule(this::runTick, periodNanos, NANOSECONDS);
-        clock.updateTime();
+        clock.beginTick();
         scheduler.runTimers();
         client.maintainConnections();
         client.sendRequests(true);

@@ -23,6 +23,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -46,12 +49,27 @@ class ConnectionHandlingTest extends LoopbackFixture {
 
         assertThat(fetchDocuments(createUrls(16, index -> server.getOrigin() + spellings.get(index % 4) + index), null))
                 .hasOnlyElementsOfType(Fetched.class);
-        for (int index = 10; index < server.calls.size(); index++) {
-            assertThat(server.calls.get(index).arrivalNanos()
-                            - server.calls.get(index - 10).arrivalNanos())
-                    .isGreaterThan(SECONDS.toNanos(1));
-        }
+        assertWithinPodLimit(server.calls);
         assertThat(getFetcher().getOpenDocumentCount()).isZero();
+    }
+
+    /** Enough requests for one of many origins that they are batched, and its new pods move to other event loops. */
+    @Test
+    void keepsPodLimitWhileDominantOriginSpreadsOverLoops() {
+        TestServer server = startServer(Protocol.HTTP_2, Call::sendTurtle);
+        List<String> podPatterns = new ArrayList<>(policy.podPatterns());
+        podPatterns.addAll(createUrls(3, index -> "https://unused" + index + ".test/*/"));
+        policy = new FetchPolicy(podPatterns, policy.allowedOrigins(), List.of(), policy.http2Origins(), true);
+        List<String> urls =
+                new ArrayList<>(createUrls(100, index -> server.getOrigin() + "/" + index % 10 + "/early" + index));
+        urls.addAll(Collections.nCopies(9000, server.getOrigin() + "/popular/doc"));
+        urls.addAll(createUrls(100, index -> server.getOrigin() + "/" + index % 20 + "/late" + index));
+
+        assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(Fetched.class);
+        server.calls.stream()
+                .collect(Collectors.groupingBy(call -> call.path().split("/", -1)[1]))
+                .values()
+                .forEach(ConnectionHandlingTest::assertWithinPodLimit);
     }
 
     /** Netty's HPACK decoder is the reference; a wrong table index would send one user's token for another. */
@@ -234,6 +252,13 @@ class ConnectionHandlingTest extends LoopbackFixture {
                                 "https://pod.test:" + untrustedPort + "/doc"),
                         null))
                 .containsOnly(new Missed(Reason.UNREACHABLE, 0));
+    }
+
+    private static void assertWithinPodLimit(List<Call> calls) {
+        for (int index = 10; index < calls.size(); index++) {
+            assertThat(calls.get(index).arrivalNanos() - calls.get(index - 10).arrivalNanos())
+                    .isGreaterThan(SECONDS.toNanos(1));
+        }
     }
 
     private TestServer startTlsServer(Protocol protocol, X509Bundle issuer) throws Exception {

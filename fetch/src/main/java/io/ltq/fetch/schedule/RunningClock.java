@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.ltq.engine.spi.TimeSource;
 
 /**
- * The time for which an event loop has been running. The loop reads it at least every {@link #MAX_TICK_NANOS}, so a
- * much longer gap is a stall (garbage collection, SIGSTOP) and is left out: a pod is not timed while nobody listens.
+ * The time for which an event loop has been reading its sockets. The loop ticks at least every {@link #MAX_TICK_NANOS}
+ * and polls between ticks, so a much longer gap is a stall (garbage collection, SIGSTOP, a backlog of tasks) and is
+ * left out: it must not count against a pod.
  * It starts at 0 and never runs faster than the monotonic clock, so a second on it is at least a second.
  */
 public final class RunningClock {
@@ -18,6 +19,7 @@ public final class RunningClock {
     private long monotonicNanos;
     private long runningNanos;
     private long stalledNanos;
+    private long lastTickNanos;
 
     public RunningClock(TimeSource timeSource) {
         this.timeSource = timeSource;
@@ -28,9 +30,15 @@ public final class RunningClock {
     public long updateTime() {
         long gapNanos = timeSource.getNanos() - monotonicNanos;
         monotonicNanos += gapNanos;
-        runningNanos += Math.min(gapNanos, MAX_GAP_NANOS);
-        stalledNanos += Math.max(0, gapNanos - MAX_GAP_NANOS);
+        long advanceNanos = Math.min(gapNanos, lastTickNanos + MAX_GAP_NANOS - runningNanos);
+        runningNanos += advanceNanos;
+        stalledNanos += gapNanos - advanceNanos;
         return runningNanos;
+    }
+
+    /** Updates the time at the start of a tick. */
+    public void beginTick() {
+        lastTickNanos = updateTime();
     }
 
     /** Returns the running time at the last update. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PodLimitTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
@@ -142,11 +143,16 @@ class PodLimitTest {
         assertThat(demands.subList(10, 15)).allMatch(demand -> demand.result == null && demand.returned);
     }
 
-    @Test
-    void doesNotCountOwnStallAgainstFetchTimeout() {
+    /** One long gap is a pause of the process; many short ones without a tick are a backlog of tasks. */
+    @ParameterizedTest
+    @ValueSource(ints = {8000, 10})
+    void doesNotCountOwnStallAgainstFetchTimeout(int gapMs) {
         Demand demand = pods.requestDocuments("alice", "/pod/", 1).get(0);
         pods.runFor(10);
-        pods.nowMs += 8000;
+        while (pods.nowMs < 8000) {
+            pods.nowMs += gapMs;
+            pods.scheduler.clock.updateTime();
+        }
         pods.runFor(10);
 
         assertThat(demand.isRead()).isTrue();

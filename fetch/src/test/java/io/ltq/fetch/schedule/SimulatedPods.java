@@ -151,7 +151,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     void runFor(long durationMs) {
         for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
-            clock.updateTime();
+            clock.beginTick();
             scheduler.runTimers();
             while (!events.isEmpty() && events.firstKey() <= nowMs) {
                 events.pollFirstEntry().getValue().forEach(Runnable::run);

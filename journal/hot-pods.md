@@ -1,0 +1,47 @@
+# Hot pods: sharing, pacing and shedding
+
+## Problem
+A celebrity is in 30% of queries and may receive 10 requests per second. If its documents have no lifetime, a response
+serves only the queries accepted before its request was sent. If they are private, it serves one user.
+
+## Finding out that a document is public
+A credentialed request is the right first guess, since half of all reads need one. But at 1,000 queries/s ten of them
+use all permits within 10 ms. So the third concurrent credential for a URL waits on an anonymous request instead, and
+later ones join it. Every response is offered to all open requests for its URL, which also empties credentialed requests
+that are still queued.
+
+Rejected on paper: taking `Cache-Control: private` on a credentialed response as a sign that the document is restricted.
+A server may mark every authorized response so, and its celebrity would then never be tried anonymously. Only a failed
+anonymous attempt counts, for 30 s.
+
+## Pacing
+Without pacing the permits are used in a burst and are then all missing for a second. With it, a repeated anonymous
+request to a contended pod waits (1 s + mean response time) / permits after the previous one.
+
+`SchedulingExperiments`, simulated clock, 1,000 queries/s for 30 s, each by another user; the wait until a query has all
+documents, over three seeds. The unpaced variant is `FairQueue.isNextPaced` returning false.
+
+| Documents | Response time | Unpaced median, p90 | Paced median, p90 |
+| --- | --- | --- | --- |
+| 1 | 20 ms | 527, 939 ms | 72, 114 ms |
+| 1 | 20-400 ms | 276-281, 505-604 ms | 248-257, 384-408 ms |
+| 4 | 20-400 ms | 690-703, 1,007-1,053 ms | 681-699, 835-846 ms |
+
+The gain is smaller than expected for jittery pods, because the jitter spreads the permits by itself. Pacing leaves 8% of
+the permits unused there. First requests are never paced, so an ordinary visit still goes out at once.
+
+## Shedding
+A fixed queue length was rejected on paper: 15 users who each want 4 documents are all served within their deadline, and
+any bound short enough to help a private celebrity's readers would cost those users coverage. Instead the queue is walked
+in service order four times a second, and a waiter is skipped if its turn would come after its deadline. That alone would
+keep the queue a whole deadline deep, so after a second of shedding the horizon is halved.
+
+`SharingTest` holds both cases: the collision loses nothing, and at 125 queries/s through a private celebrity more than
+7 requests/s are used, no user is served twice, skipped documents wait under 300 ms on average, and everyone still gets
+the public profile.
+
+## Cache admission
+Most documents are read once, and a cached body is copied by every young collection until it is promoted. Above 3,000
+documents/s per event loop, a response is stored only if its URL was answered before within the response's lifetime, as
+recorded in a table of hashes. Below that rate all are stored, so a small deployment caches from the first read. The
+gain of this rule alone has not been measured.

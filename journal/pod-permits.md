@@ -1,0 +1,29 @@
+# Keeping requests from arriving late
+
+## Problem
+The limiter frees a permit one second after the response began, which is safe for any delay. It is not enough for requests
+without a response, or when the pod gets a new owner: bytes that were checked under the old lease can wait in Netty's
+buffer, in the kernel's send buffer or for a retransmission.
+
+## Options
+1. Reset every connection with an unanswered request when its authority is lost. A paused process cannot do that, and
+   its kernel keeps retransmitting. Moving a few shards would also reset every HTTP/2 connection, with all other pods'
+   streams. It remains the fallback where epoll is not available.
+2. Let the kernel bound it with `TCP_USER_TIMEOUT` (300 ms from the first retransmission), and reset only connections
+   whose last write the socket did not fully accept. Chosen. The price is that a path which acknowledges nothing for half
+   a second loses its connections; their requests are retried with new permits.
+
+`SO_LINGER` is 0 on every connection, so a close or the death of the process discards unsent bytes too.
+
+## One request per pod between check and write
+A visit asks for several documents of a pod at once, and an HTTP/2 batch would carry them all past one check. Sending
+one per flush would delay the tenth by 72 ms. Instead a flush makes several writes, each with at most one request per
+pod and its own checks, under `TCP_CORK`, so that they still share packets. In a profile at 60,000 requests/s the
+uncorking call, which transmits, took 9% of the CPU and the whole flush 21%, of which encoding was 8%.
+
+## Stalls of the owner
+Timeouts and permits run on a clock that advances by at most 100 ms between two ticks of the event loop. The first
+version limited the gap between any two readings, and so still timed pods while a backlog of tasks kept the loop from
+its sockets. The clock never runs faster than real time, so permits stay safe.
+The first version was checked with a real process too: stopped by SIGSTOP for
+5 s with four requests open and a fetch timeout of 3 s, it read all four afterwards.
