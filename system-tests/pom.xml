@@ -22,4 +22,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A cluster under load needs about ten cores to itself. -->
+          <forkCount>0.1C</forkCount>
+          <reuseForks>false</reuseForks>
+        </configuration>
+        <executions>
+          <!-- The tests run bin/ltq, whose libraries exist only after the package phase. -->
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>
