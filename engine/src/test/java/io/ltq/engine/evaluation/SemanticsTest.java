@@ -92,6 +92,16 @@ class SemanticsTest {
         assertThat(driver.getRows().size()).isEqualTo(literals.size() * literals.size());
     }
 
+    @ParameterizedTest
+    @CsvSource({":absent :p*/:q* ?z, 1", ":absent :p* ?y . ?y :q* ?z, 0", ":a :p* ?y . ?y :q* ?z, 1"})
+    void matchesEmptyPathBetweenVariablesOnlyAtGraphNodes(String pattern, int expectedRowCount) {
+        assertThat(startQuery("SELECT ?z { " + pattern + " }")
+                        .readDocument(":a :r :b .")
+                        .finishQuery()
+                        .getRows())
+                .hasSize(expectedRowCount);
+    }
+
     @Test
     void concatenatesInTheOrderOfSubquery() {
         EvaluationDriver driver =

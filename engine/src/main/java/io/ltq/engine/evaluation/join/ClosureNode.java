@@ -50,6 +50,10 @@ public final class ClosureNode extends PlanNode {
         this.endpoints = endpoints;
     }
 
+    public boolean matchesEmptyPath() {
+        return repetition != Repetition.ONE_OR_MORE;
+    }
+
     @Override
     public Operator createOperator(OperatorContext context) {
         return context.getRegistry().registerState(new PathClosure(repetition, edges, starts, endpoints, context));

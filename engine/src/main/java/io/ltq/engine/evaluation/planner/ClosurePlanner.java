@@ -38,6 +38,8 @@ final class ClosurePlanner {
         INLINE_VALUES,
         SELECTIVE_PATTERN,
         GRAPH_NODES,
+        /** The ends of another path, whose empty form can yield a constant that is in no triple. */
+        PATH_ENDS,
         UNKNOWN
     }
 
@@ -119,8 +121,9 @@ final class ClosurePlanner {
                     triple.getSubject().isConcrete() || triple.getObject().isConcrete();
             return hasConstantEnd ? StartKind.SELECTIVE_PATTERN : StartKind.GRAPH_NODES;
         }
-        if (input instanceof ClosureNode) {
-            return StartKind.GRAPH_NODES;
+        if (input instanceof ClosureNode closure) {
+            // Within one sequence the empty path continues from any term, as it does in ARQ.
+            return closure.matchesEmptyPath() && variable.isNamedVar() ? StartKind.PATH_ENDS : StartKind.GRAPH_NODES;
         }
         return isInlineData(input) ? StartKind.INLINE_VALUES : StartKind.UNKNOWN;
     }
@@ -134,7 +137,8 @@ final class ClosurePlanner {
                 start.plan() == null
                         ? ValuesNode.ofColumn(context.getSlot(from), List.of(start.node()))
                         : start.plan());
-        if (start.kind() == StartKind.INLINE_VALUES && repetition != Repetition.ONE_OR_MORE) {
+        boolean mayBeOutsideGraph = start.kind() == StartKind.INLINE_VALUES || start.kind() == StartKind.PATH_ENDS;
+        if (mayBeOutsideGraph && repetition != Repetition.ONE_OR_MORE) {
             // Between two variables, the empty path matches only the nodes of the graph.
             starts.addInput(planGraphNodes(from));
         }
