@@ -20,7 +20,7 @@ saturated and share the last-level cache and memory, so the spread is wide.
 Two earlier rounds gave A 4.96 and 5.61, B 6.29 and 4.30, C 5.36 and 4.70. One run with transparent huge pages and a pre-touched heap gave 4.14 against 4.31.
 
 ## Decision
-B: a few lines, 19% less memory, and faster than A in most rounds. C could not be told apart from B in this noise and limits a table to 2^26 rows. D was expected to win,
+B: a few lines, 19% less memory, and faster than A in most rounds. C beat B in four rounds of five, by 4-18%, which is less than the spread between rounds, and it limits a table to 2^26 rows. D was expected to win,
 since it neither hashes nor compares; it did not, and its sparse arrays cost a quarter more memory. Neither C nor D was committed.
 
 The aim is missed with 60 live queries. What remains is probably cache misses, so the next thing to try is one index per subject shared by all patterns of a star,
