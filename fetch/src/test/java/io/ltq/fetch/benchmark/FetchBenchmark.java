@@ -74,11 +74,11 @@ public final class FetchBenchmark {
         EventLoopGroup group = Transports.createEventLoopGroup(LOOP_COUNT, "fetch");
         try (PodFetcher fetcher =
                 new PodFetcher(config, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
-            DocumentFetcher measured = arguments[0].equals("netty") ? new NettyHttp2Fetcher(origins, group) : fetcher;
+
             for (EventExecutor loop : group) {
                 benchmark.startLoad(
                         loop,
-                        benchmark.openSessions(measured, arguments[4].equals("dpop")),
+                        benchmark.openSessions(fetcher, arguments[4].equals("dpop")),
                         Integer.parseInt(arguments[2]) / LOOP_COUNT);
             }
             SECONDS.sleep(WARMUP_SECONDS);

@@ -1,0 +1,62 @@
+# The HTTP client toward pods
+
+## Problem
+A node sends 60,000-120,000 requests/s on four event loops that also run queries. The aim was 6 µs of CPU per request
+over HTTP/2. It is missed: the best figure below is 14 µs.
+
+## Method
+`FetchBenchmark` against `BenchmarkServer` (both in the fetch module's tests), each pinned to four cores of a 32-core
+virtual machine whose other cores were busy; JDK 25, G1, 2 GB heap, loopback. Open loop over 64 origins: visits of three
+documents to random pods, 1,500 tokens of 600 bytes, uncacheable 1 KB responses after 20-400 ms. Figures are the client
+process's CPU per request less JIT compilation, over 4 s after 7 s of warm-up, with garbage collection, SHA-256 and the
+load generator included. Loopback charges the server's receive path to the sender. Ranges are three alternating runs.
+
+## HTTP/2
+The alternative is a bare client on Netty's `Http2ConnectionHandler`, with tuned HPACK and the same 8 ms flush, but no
+limiter, cache or timeouts (`NettyHttp2Fetcher` in commit 6ed0c88). The chosen client keeps Netty's frame reader and HPACK
+decoder, and has its own stream table and request encoder.
+
+| Client | 60,000/s, server flushes every 2 ms | 120,000/s, every 8 ms |
+| --- | --- | --- |
+| Netty's connection handler alone | 25.0-25.8 µs | 16.1-16.4 µs (two runs) |
+| Whole fetcher, flush interval 8 ms | 22.9-24.1 µs | 14.3-15.8 µs |
+| Whole fetcher, flush interval 0 | 24.7-27.5 µs | |
+| Whole fetcher, parallel collector | | 13.3-14.8 µs |
+
+So the whole fetcher costs a little less than Netty's handler alone; a much larger gain had been expected. A profile at
+60,000/s shows why: system calls take 33% (sleeping and waking 12%, sending 10%, receiving 9%), threads outside the event
+loops, mainly garbage collection, about 10%, HPACK decoding 6% and SHA-256 3.5%. The rest is flat and falls on trivial
+accessors, which suggests cache misses on objects last touched 200 ms earlier. An own HPACK decoder could not gain much.
+
+**Batching.** The interval cut flushes per request from 0.27 to 0.12 (0.06 at 120,000/s) and added 4.3 ms per request.
+Its CPU gain is small here, where the generator already submits every 5 ms and a packet is cheap; it is kept for networks
+in which a packet costs tens of µs. Below 3,000 requests/s per loop there is no delay.
+
+**Tokens.** Indexing a token by object identity brings a request to 250-310 bytes, against 885 over HTTP/1.1. At
+120,000/s it is 510 bytes: a batch then interleaves more tokens than the default 4 KB table holds. The encoder uses up to
+32 KB if the server offers it.
+
+**DPoP.** With a native ES256 proof per request: 57 µs at 30,000/s (one run).
+
+## HTTP/1.1
+At 60,000/s: 40 and 46 µs with epoll, 38 and 47 µs with Netty's io_uring transport (two alternating pairs; the first
+while a backlog from the warm-up drained, the second after 16 s of warm-up). That is a tie, and with io_uring a write
+completes later than its call, which widens the gap after the authority check. epoll stays.
+
+Without JIT compilation, system calls are half of the profile, `send` alone 40%, and Netty's response decoder 5%. So the
+decoder stays, and only requests are encoded by hand.
+
+**Eviction at the descriptor limit.** The first rule closed any connection that had been idle for 20 ms if another origin
+needed one. Under overload the origins evicted each other in turn, and closing and connecting took over a fifth of the
+CPU. Offered 90,000/s with 17,500 connections, it served 27,600/s. With 500 ms for origins that already have connections
+it served 69,100/s, and 71,900/s once a starved origin could again evict early from one without a queue (one run each).
+The limit for 210 ms responses is 83,000/s.
+
+**Small listen backlogs.** A dropped SYN costs a second. Replacing a plain connection attempt after four times the last
+connect time (at least 50 ms) shortened cold bursts, one run each:
+
+| Server | Requests | Before | After |
+| --- | --- | --- | --- |
+| JDK `HttpServer`, default backlog | 9,000 | 7.9 s | 5.6 s |
+| Python `ThreadingHTTPServer`, HTTP/1.1 | 1,500 | 5.5 s | 3.3 s |
+| the same, HTTP/1.0 | 1,500 | 18.9 s, one failure | 8.4 s |
