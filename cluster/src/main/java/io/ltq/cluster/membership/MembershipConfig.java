@@ -8,8 +8,8 @@ import java.time.Duration;
  *
  * @param lease how long a node may send after it began a renewal; its pods fail over 1.5 s after that
  * @param removalTimeout how long a member whose connections are still open may be silent before it is removed
- * @param standbyPermitCount permits of each pod reserved for the next owner, which can then use all but one of them as
- *     soon as a crashed owner is removed, about 1.3 s earlier. Off (0) by default because every pod loses that share of
+ * @param standbyPermitCount permits of each pod reserved for the next owner, which can then use them as
+ *     soon as a crashed owner is removed, 0.5 to 1.6 s earlier. Off (0) by default because every pod loses that share of
  *     its rate at all times; turn it on if no pod runs near its limit and visits are short. See journal/failover.md.
  */
 public record MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {

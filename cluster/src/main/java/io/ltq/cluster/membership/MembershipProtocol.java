@@ -41,7 +41,7 @@ final class MembershipProtocol {
     private final TimeSource time;
     private final Consumer<ClusterView> viewListener;
     private final LeaseAuthority authority;
-    private final PartitionResolver partitions = new PartitionResolver();
+    private final PartitionResolver partitions;
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -58,6 +58,7 @@ final class MembershipProtocol {
             JoinPlanner joinPlanner, ClusterStore store, TimeSource time, Consumer<ClusterView> viewListener) {
         this.joinPlanner = joinPlanner;
         this.leaseNanos = joinPlanner.config().lease().toNanos();
+        this.partitions = new PartitionResolver(leaseNanos);
         this.store = store;
         this.time = time;
         this.viewListener = viewListener;

@@ -20,11 +20,18 @@ import java.util.stream.Collectors;
  */
 final class PartitionResolver {
     /** Long enough to reconnect, and for every other affected member to publish its own reports. */
-    private static final long CONFIRMATION_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MIN_CONFIRMATION_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record ReportSeries(long firstNanos, long lastNanos) {}
 
     private final Map<Member, ReportSeries> reports = new HashMap<>();
+
+    private final long confirmationNanos;
+
+    /** A crashed member must be found silent first: a removal for a partition has to assume a fresh lease. */
+    PartitionResolver(long leaseNanos) {
+        confirmationNanos = Math.max(MIN_CONFIRMATION_NANOS, 2 * leaseNanos);
+    }
 
     void recordUnreachable(Member member, long nowNanos) {
         expireReports(nowNanos);
@@ -71,7 +78,7 @@ final class PartitionResolver {
 
     private boolean isConfirmedUnreachable(Registration registration) {
         ReportSeries series = reports.get(registration.member());
-        return series != null && series.lastNanos() - series.firstNanos() >= CONFIRMATION_NANOS;
+        return series != null && series.lastNanos() - series.firstNanos() >= confirmationNanos;
     }
 
     private void expireReports(long nowNanos) {

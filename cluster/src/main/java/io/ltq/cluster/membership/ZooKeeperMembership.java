@@ -114,9 +114,10 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return protocol.getStatistics();
     }
 
+    /** Permits that a successor holds in advance are not offered, so that queued requests move on to the owner. */
     @Override
     public int getPermitCount(int shard, long nowNanos) {
-        return authority.getPermitCount(shard, nowNanos);
+        return isOwnedElsewhere(shard) ? 0 : authority.getPermitCount(shard, nowNanos);
     }
 
     @Override
