@@ -40,7 +40,7 @@ One dependency remains: a claim must outlive the query's first ledger, or the id
 
 `LogBenchmark` stops one of three nodes and claims all its running queries at once on one JVM that has never read a ledger.
 The stopped node's bookie is in the ensemble. The figure is the time until the last claim is granted. All processes shared one
-machine and disk, at a load average of 23-50 on 32 cores; rows with one figure are single runs on shared cores.
+machine and disk, at a load average of 23-147 on 32 cores. Only the two rows of three runs had 8 cores to themselves.
 
 | Version | Queries | Node | Time |
 | --- | --- | --- | --- |
@@ -48,8 +48,8 @@ machine and disk, at a load average of 23-50 on 32 cores; rows with one figure a
 | First | 48 | killed | 1.9 s |
 | Entry cache, and a bookie read buffer of 32 KiB instead of 512 bytes (not measured apart) | 51 | killed | 1.3 s |
 | The same | about 50 | paused | 7.0, 7.0, 7.1, 7.6 s |
-| Recovery reads one entry at a time (current) | about 50 | paused | @PAUSED@ |
-| Current, but without group commit on the writer | about 50 | killed | @KILLED@ |
+| Recovery reads one entry at a time (current) | about 50 | paused | 1.3, 0.8, 1.0 s |
+| Current, but without group commit on the writer | about 50 | killed | 1.9, 1.6, 1.6 s |
 | Current | 10 | paused | 0.7 s |
 
 Two guesses were wrong. `enableParallelRecoveryRead` looked like the remedy for a paused bookie, but the recovery of

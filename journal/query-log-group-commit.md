@@ -1,0 +1,49 @@
+# Group commit in the query log
+
+## Problem
+
+The first row of a query waits for two commits, so an idle node should commit at once. Under load a node appends 350-700
+records a second, and each commit costs packets, thread wake-ups and an fsync on three bookies. The budget for the log,
+bookies included, is 18 ms of CPU per homepage query.
+
+## Design
+
+`CommitPacer` allows one commit per interval on average, with a burst of four. A commit is a run of entries, sent together;
+the journal waits 1 ms so that they share an fsync. Logs take turns in chunks of 256 KiB, so a large record delays no other.
+
+## Measurement
+
+`LogBenchmark` runs three node processes on JDK 25 over loopback, each starting 10 logs a second of 50 records and 1 MB. The
+intervals alternated, three runs each, on 8 cores of their own; the machine's other cores and its one disk were busy (load
+average 27-147). CPU is that of the whole processes in seconds 20-30 of their life, so it includes the JIT compiler and the
+load generator.
+
+| Interval | CPU per query, ms | Append p50, ms | Append p99, ms |
+| --- | --- | --- | --- |
+| 0 | 130, 117, 124 | 12, 3.5, 3.7 | 48, 20, 25 |
+| 20 ms | 88, 66, 78 | 19, 15, 16 | 41, 36, 35 |
+| 40 ms (chosen) | 75, 65, 62 | 29, 26, 26 | 56, 51, 50 |
+
+CPU per query by thread, in ms, from one run each on shared cores:
+
+| Threads | 20 ms | 50 ms |
+| --- | --- | --- |
+| JIT compiler | 14.8 | 13.5 |
+| Load generator | 4.4 | 3.8 |
+| Journal write and fsync | 15.1 | 9.6 |
+| Bookie network | 10.0 | 6.7 |
+| Client network | 5.4 | 4.1 |
+| Ledger storage | 4.1 | 3.7 |
+
+**The budget is missed.** Without the compiler and the generator, the log took about 29 ms per query in the best of these runs.
+A fully compiled process was not measured. The wrong guess was that 20 ms would be enough: much of the cost is per commit
+rather than per byte, and the paths run only 150 times a second, so they are compiled late.
+
+Checksums are not the cause: BookKeeper's CRC32C uses the SSE 4.2 instruction and ran at 20-24 GB/s on JDK 17 and 25.
+
+## Considered and not built
+
+- Immediate commits for the first two records of a query, and a longer interval for the rest. At 10 queries a second those
+  records alone cause about as many commits as an interval of 50 ms.
+- Compression. Records already consist of dictionary-coded terms, front-coded URLs and hashes.
+- Writing without the journal. It would save the largest item, but a power loss of all nodes would lose acknowledged records.
