@@ -27,5 +27,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

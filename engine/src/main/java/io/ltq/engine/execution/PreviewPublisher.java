@@ -54,6 +54,10 @@ final class PreviewPublisher {
         isStale = state.getRequest().previewRows() > 0;
     }
 
+    boolean hasPublishedRows() {
+        return publishedRows.length > 0;
+    }
+
     /** Returns whether the evaluator's slices are working on a preview. */
     boolean isComputing() {
         return isComputing;

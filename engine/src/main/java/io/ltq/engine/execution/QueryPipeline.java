@@ -38,12 +38,14 @@ final class QueryPipeline {
     private final QueryTimings timings;
     private final TermDictionary dictionary;
     private final Evaluator evaluator;
+    private final BatchPacer pacer;
     private final Traversal traversal;
     private final PreviewPublisher previews;
     private final ManifestWriter manifest;
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
+    private boolean hasTraversedInSlice;
     private long baseDeadlineNanos;
     private long engineDelayNanos;
 
@@ -61,8 +63,9 @@ final class QueryPipeline {
                 services.config().linkPriority(),
                 context.createFetchContext());
         SliceScheduler scheduler = context.scheduler();
+        pacer = new BatchPacer(scheduler, timings);
         traversal = new Traversal(
-                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), scheduler::wakeUp);
+                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), pacer::onResponse);
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
     }
@@ -73,6 +76,7 @@ final class QueryPipeline {
             traversal.runSteps(STEPS_PER_ROUND);
             timings.finishActivity(QueryTimings.Activity.TRAVERSAL);
             hasEvaluatorWork = true;
+            hasTraversedInSlice = true;
             previews.markStale();
         }
         if (hasEvaluatorWork) {
@@ -104,6 +108,8 @@ final class QueryPipeline {
         if (context.committer().getPendingBytes() > 0) {
             commitRows();
         }
+        pacer.paceResponses(shouldDeferResponses());
+        hasTraversedInSlice = false;
         return hasUnsentRequests || hasWork();
     }
 
@@ -150,6 +156,13 @@ final class QueryPipeline {
         return hasEvaluatorWork || traversal.hasWork() || phase == Phase.CLOSING;
     }
 
+    private boolean shouldDeferResponses() {
+        return phase == Phase.TRAVERSING
+                && hasTraversedInSlice
+                && (hasFoundRow || previews.hasPublishedRows())
+                && traversal.getOpenRequestCount() >= BatchPacer.MIN_OPEN_REQUESTS;
+    }
+
     private void runEvaluator() {
         hasEvaluatorWork = evaluator.runSlice(STEPS_PER_ROUND);
         boolean isPreview = phase == Phase.TRAVERSING && previews.isComputing();
@@ -161,7 +174,8 @@ final class QueryPipeline {
             hasFoundRow = true;
             timings.recordMilestone("first row");
         }
-        if (phase != Phase.CLOSING && phase != Phase.FINISHED) {
+        boolean isStreaming = phase != Phase.CLOSING && phase != Phase.FINISHED;
+        if (isStreaming && !context.committer().hasOutstandingAppends() && pacer.tryStartCommit()) {
             context.committer().commitRows(traversal);
             timings.finishActivity(QueryTimings.Activity.LOGGING);
         }
@@ -195,7 +209,7 @@ final class QueryPipeline {
         if (requestCount > 0) {
             timings.finishActivity(QueryTimings.Activity.REQUESTS);
         }
-        if (traversal.hasOpenRequests() || traversal.hasWork()) {
+        if (traversal.getOpenRequestCount() > 0 || traversal.hasWork()) {
             context.scheduler().wakeUpAt(baseDeadlineNanos + engineDelayNanos);
         } else {
             // The rule is exhausted, or any document that remains is beyond the budget.

@@ -18,9 +18,8 @@ import java.util.function.Consumer;
 /**
  * Writes one query's log and publishes rows once they are durable. Confined to the query's thread.
  *
- * <p>Group commit without a timer: rows are appended at once if no append is outstanding, and otherwise together as
- * soon as it completes. A row and the documents that it pins are in one record. Rows that share a record with the
- * manifest pin nothing, because that query is never resumed.
+ * <p>A row and the documents that it pins are in one record. Rows that share a record with the manifest pin nothing,
+ * because that query is never resumed.
  */
 final class ResultCommitter implements RowSink {
     /** An outstanding append, after which the log has {@code rowCount} rows. */
@@ -65,13 +64,11 @@ final class ResultCommitter implements RowSink {
         appendRecord(0);
     }
 
-    /** Appends the pending rows, unless an append is outstanding. They must not need a closed document set. */
+    /** Appends the pending rows, of which there must be some. They must not need a closed document set. */
     void commitRows(Traversal traversal) {
-        if (writer.getPendingBytes() > 0 && appends.isEmpty()) {
-            unpinnedDocuments.forEach((int documentIndex) -> traversal.pinDocument(documentIndex, writer::writePin));
-            unpinnedDocuments.clear();
-            appendRecord(state.getRows().getSize());
-        }
+        unpinnedDocuments.forEach((int documentIndex) -> traversal.pinDocument(documentIndex, writer::writePin));
+        unpinnedDocuments.clear();
+        appendRecord(state.getRows().getSize());
     }
 
     /** Appends the last record. An end includes the pending rows; a failure discards them. */

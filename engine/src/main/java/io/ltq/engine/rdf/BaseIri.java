@@ -1,5 +1,7 @@
 package io.ltq.engine.rdf;
 
+import static io.ltq.engine.rdf.ByteSearch.findEither;
+
 /** An absolute IRI in UTF-8, against which references are resolved as in RFC 3986, section 5.2. */
 final class BaseIri {
     private final byte[] base;
@@ -40,10 +42,15 @@ final class BaseIri {
         }
     }
 
+    /** Returns whether the reference has a scheme, so that its target is the same under every base. */
+    static boolean isAbsolute(byte[] source, int start, int end) {
+        return findSchemeEnd(source, start, end) > start;
+    }
+
     private void appendInheritedPrefix(byte[] source, int start, int end, TermBuffer target) {
         if (source[start] == '/') {
             target.appendRange(base, 0, hasAuthority(source, start, end) ? schemeEnd : pathStart);
-        } else if (findSchemeEnd(source, start, end) == start) {
+        } else if (!isAbsolute(source, start, end)) {
             target.appendRange(base, 0, directoryEnd);
             if (pathStart == pathEnd && pathStart > schemeEnd) {
                 target.appendByte('/');
@@ -116,14 +123,6 @@ final class BaseIri {
         int index = end;
         while (index > start && iri[index - 1] != '/') {
             index--;
-        }
-        return index;
-    }
-
-    private static int findEither(byte[] iri, int start, int end, char first, char second) {
-        int index = start;
-        while (index < end && iri[index] != first && iri[index] != second) {
-            index++;
         }
         return index;
     }

@@ -1,8 +1,7 @@
 package io.ltq.engine.rdf;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import static io.ltq.engine.rdf.ByteSearch.readLong;
+
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -20,7 +19,6 @@ public final class ByteStringTable {
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 17;
     private static final int FIELDS_PER_ENTRY = 3;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
@@ -151,10 +149,6 @@ public final class ByteStringTable {
             }
         }
         return (int) foldProduct(foldProduct(first ^ HASH_KEY, second ^ state) + length, 0x9E3779B97F4A7C15L);
-    }
-
-    private static long readLong(byte[] bytes, int index) {
-        return (long) LONGS.get(bytes, index);
     }
 
     private static long foldProduct(long left, long right) {

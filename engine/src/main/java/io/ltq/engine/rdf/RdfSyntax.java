@@ -29,6 +29,9 @@ public enum RdfSyntax {
 
     /** Returns the syntax that a Content-Type value names, in any letter case and with any parameters, or null. */
     public static @Nullable RdfSyntax findByContentType(String contentType) {
+        if (contentType.equals(TURTLE.mediaType)) {
+            return TURTLE;
+        }
         int parametersStart = contentType.indexOf(';');
         String mediaType = (parametersStart < 0 ? contentType : contentType.substring(0, parametersStart)).strip();
         for (RdfSyntax syntax : VALUES) {

@@ -99,12 +99,7 @@ final class TurtleLiteralScanner {
 
     /** Consumes printable ASCII other than {@code quote} and the backslash, and returns the byte after it. */
     private int skipPlainText(int quote) {
-        byte[] bytes = input.getArray();
-        int index = input.getPosition();
-        while (index < bytes.length && bytes[index] >= ' ' && bytes[index] != quote && bytes[index] != '\\') {
-            index++;
-        }
-        input.setPosition(index);
+        input.setPosition(ByteSearch.findPlainTextEnd(input.getArray(), input.getPosition(), quote));
         return input.peekByte();
     }
 

@@ -20,6 +20,9 @@ final class TurtleNameScanner {
 
     void startDocument(String url) {
         base = new BaseIri(url.getBytes(UTF_8));
+    }
+
+    void clearPrefixes() {
         prefixes.clearDeclarations();
     }
 
@@ -29,13 +32,19 @@ final class TurtleNameScanner {
         base = new BaseIri(Arrays.copyOf(terms.getArray(), terms.getSize()));
     }
 
-    /** Reads what follows the keyword of a prefix directive, and leaves its IRI as the only term. */
-    void readPrefixDirective() {
+    /**
+     * Reads what follows the keyword of a prefix directive, and leaves its IRI as the only term. Returns true only if
+     * that IRI does not depend on the base.
+     */
+    boolean readPrefixDirective() {
         input.peekToken();
         int nameStart = input.getPosition();
         int nameEnd = skipPrefix();
+        input.peekToken();
+        int referenceStart = input.getPosition() + 1;
         readIriReference();
         prefixes.declarePrefix(input.getArray(), nameStart, nameEnd, terms);
+        return BaseIri.isAbsolute(input.getArray(), referenceStart, input.getPosition());
     }
 
     /** Consumes the lower-case {@code keyword} if it is next and is not the start of a prefixed name. */

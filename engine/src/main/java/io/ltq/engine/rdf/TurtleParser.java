@@ -22,6 +22,7 @@ final class TurtleParser {
     private final TermBuffer terms = new TermBuffer();
     private final TurtleNameScanner names = new TurtleNameScanner(input, terms);
     private final TurtleLiteralScanner literals = new TurtleLiteralScanner(input, terms, names);
+    private final PrologueCache prologues = new PrologueCache();
     private final TripleCollector collector;
 
     private int anonymousNodeCount;
@@ -37,31 +38,47 @@ final class TurtleParser {
         terms.truncateTo(0);
         anonymousNodeCount = 0;
         nestingDepth = 0;
-        while (input.peekToken() != TurtleInput.END) {
-            parseStatement();
+        int previousEnd = prologues.startDocument(body);
+        if (previousEnd == 0) {
+            names.clearPrefixes();
+        } else {
+            input.setPosition(previousEnd);
+        }
+        for (; input.peekToken() != TurtleInput.END; previousEnd = input.getPosition()) {
+            parseStatement(previousEnd);
             popTerm(0);
         }
+        prologues.finishDocument(body);
     }
 
-    private void parseStatement() {
+    private void parseStatement(int previousEnd) {
         if (input.acceptByte('@')) {
             // Unlike PREFIX, @prefix may touch the colon of the empty prefix name.
             if (input.acceptText("prefix")) {
-                names.readPrefixDirective();
+                parsePrefixDirective(previousEnd, true);
             } else if (input.acceptText("base")) {
                 names.readBaseDirective();
+                input.expectToken('.');
             } else {
                 throw input.createError("unknown directive");
             }
-            input.expectToken('.');
         } else if (names.acceptKeyword("prefix", true)) {
-            names.readPrefixDirective();
+            parsePrefixDirective(previousEnd, false);
         } else if (names.acceptKeyword("base", true)) {
             names.readBaseDirective();
         } else {
             parseTriples();
             input.expectToken('.');
         }
+    }
+
+    private void parsePrefixDirective(int previousEnd, boolean endsWithDot) {
+        prologues.invalidatePrologue();
+        boolean isAbsolute = names.readPrefixDirective();
+        if (endsWithDot) {
+            input.expectToken('.');
+        }
+        prologues.addDirective(previousEnd, input.getPosition(), isAbsolute);
     }
 
     private void parseTriples() {

@@ -2,6 +2,7 @@ package io.ltq.engine.reachability;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ltq.engine.rdf.ByteSearch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -32,12 +33,7 @@ public final class DocumentScope {
         if (!hasScheme(bytes, offset, length, HTTPS) && !hasScheme(bytes, offset, length, HTTP)) {
             return 0;
         }
-        for (int index = HTTP.length; index < length; index++) {
-            if (bytes[offset + index] == '#') {
-                return index;
-            }
-        }
-        return length;
+        return ByteSearch.findEither(bytes, offset + HTTP.length, offset + length, '#', '#') - offset;
     }
 
     public boolean containsUrl(byte[] bytes, int offset, int length) {

@@ -112,8 +112,8 @@ public final class Traversal {
         return requestCount;
     }
 
-    public boolean hasOpenRequests() {
-        return frontier.getOpenCount() > 0;
+    public int getOpenRequestCount() {
+        return frontier.getOpenCount();
     }
 
     /** Returns whether a pinned document has yet to be reached; a defect once there is no work. */

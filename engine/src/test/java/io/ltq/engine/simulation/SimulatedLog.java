@@ -18,7 +18,7 @@ public final class SimulatedLog implements QueryLog {
     private int appendCount;
     private boolean isClosed;
 
-    SimulatedLog(SimulatedScheduler scheduler, List<byte[]> earlierRecords) {
+    public SimulatedLog(SimulatedScheduler scheduler, List<byte[]> earlierRecords) {
         this.scheduler = scheduler;
         records = new ArrayList<>(earlierRecords);
     }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A hash index over a prefix of a table's rows. Its user decides when the prefix grows, so an index that is no longer
- * probed costs nothing more.
+ * A hash index over a prefix of a table's rows. Its user decides when the prefix grows. Rows are hashed only
+ * when a lookup passes the {@link ColumnFilter} of every key column, so an index whose lookups fail stays empty.
  *
  * <p>A bucket holds the newest row of a key, and each row links to the previous row with that key. Invariant: the
  * buckets are as if all rows had been inserted in order, also after a resize. The newest row can therefore be removed
@@ -19,17 +19,24 @@ public final class RowIndex {
 
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    /** Bounds the work that {@link #extendTo} defers to one later lookup, which cannot be suspended. */
+    private static final int MAX_UNHASHED_ROWS = 16_384;
+
     private final RowTable table;
     private final StateRegistry registry;
     private final int[] keySlots;
     private final int[] keyColumns;
+    private final ColumnFilter[] keyFilters;
     /** A row index plus one; 0 in an empty bucket. */
     private int[] buckets = new int[8];
     /** Per row: the previous row with its key, plus one, and the number of such rows. Empty while keys are unique. */
     private int[] links = {};
 
     private int keyCount;
+    /** The rows in the buckets, which are a prefix of the covered rows. */
     private int rowCount;
+
+    private int coveredRowCount;
 
     RowIndex(RowTable table, int[] keySlots, StateRegistry registry) {
         this.table = table;
@@ -37,19 +44,26 @@ public final class RowIndex {
         this.keySlots = keySlots;
         this.keyColumns = new int[keySlots.length];
         Arrays.setAll(keyColumns, index -> table.getColumn(keySlots[index]));
+        this.keyFilters = new ColumnFilter[keySlots.length];
+        Arrays.setAll(keyFilters, index -> new ColumnFilter(table, keyColumns[index], registry));
     }
 
     /** Covers the table's first {@code targetRowCount} rows, and returns the number of rows that this added. */
     public int extendTo(int targetRowCount) {
-        int previousRowCount = rowCount;
-        while (rowCount < targetRowCount) {
-            insertNextRow(findBucketOfStoredRow(rowCount));
+        int addedCount = Math.max(0, targetRowCount - coveredRowCount);
+        coveredRowCount += addedCount;
+        if (coveredRowCount - rowCount > MAX_UNHASHED_ROWS) {
+            insertCoveredRows();
         }
-        return rowCount - previousRowCount;
+        return addedCount;
     }
 
     /** Returns the newest covered row that agrees with {@code row} on the key slots, or {@code NO_ROW}. */
     public int findMatch(int[] row) {
+        if (!mayContainKey(row)) {
+            return NO_ROW;
+        }
+        insertCoveredRows();
         return buckets[findBucket(row)] - 1;
     }
 
@@ -67,17 +81,16 @@ public final class RowIndex {
     }
 
     int internRow(int[] row) {
-        extendTo(table.getRowCount());
-        int bucket = findBucket(row);
-        if (buckets[bucket] != 0) {
-            return buckets[bucket] - 1;
-        }
-        int rowIndex = table.addRow(row);
-        insertNextRow(bucket);
-        return rowIndex;
+        coveredRowCount = table.getRowCount();
+        int rowIndex = findMatch(row);
+        return rowIndex == NO_ROW ? table.addRow(row) : rowIndex;
     }
 
     void truncateTo(int targetRowCount) {
+        coveredRowCount = Math.min(coveredRowCount, targetRowCount);
+        for (ColumnFilter filter : keyFilters) {
+            filter.truncateTo(targetRowCount);
+        }
         while (rowCount > targetRowCount) {
             int previous = getNextMatch(--rowCount);
             buckets[findBucketOfStoredRow(rowCount)] = previous + 1;
@@ -87,6 +100,22 @@ public final class RowIndex {
                 links[2 * rowCount] = 0;
                 links[2 * rowCount + 1] = 0;
             }
+        }
+    }
+
+    private boolean mayContainKey(int[] row) {
+        // Later slots tend to hold objects, whose ids are recent and whose bits are therefore cached.
+        for (int index = keySlots.length - 1; index >= 0; index--) {
+            if (!keyFilters[index].mayContainValue(row[keySlots[index]])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void insertCoveredRows() {
+        while (rowCount < coveredRowCount) {
+            insertNextRow(findBucketOfStoredRow(rowCount));
         }
     }
 

@@ -20,8 +20,6 @@ public final class RowTable implements Revertible {
     private int[] cells = {};
     private int rowCount;
     private int checkpointRowCount;
-    /** At least the highest value in any interned row. */
-    private int highestValue;
 
     public RowTable(SlotSet slots, StateRegistry registry) {
         this.registry = registry;
@@ -57,8 +55,7 @@ public final class RowTable implements Revertible {
         if (uniqueIndex == null) {
             uniqueIndex = createIndex(slots);
         }
-        // Terms are numbered as they are first seen, so most new rows are known to be new without a lookup.
-        return raiseHighestValue(row) ? addRow(row) : uniqueIndex.internRow(row);
+        return uniqueIndex.internRow(row);
     }
 
     /** Interns {@code row} and returns whether it was new. */
@@ -121,14 +118,5 @@ public final class RowTable implements Revertible {
     @Override
     public void restoreCheckpoint() {
         truncateTo(checkpointRowCount);
-    }
-
-    /** Returns whether {@code row} has a higher value than all rows interned before it. */
-    private boolean raiseHighestValue(int[] row) {
-        int previous = highestValue;
-        for (int column = 1; column < slotOfColumn.length; column++) {
-            highestValue = Math.max(highestValue, row[slotOfColumn[column]]);
-        }
-        return highestValue > previous;
     }
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Suppliers form a tree under the seeds. One whose subtree has more links than half the budget is a hub, so a hub's
  * ancestors are hubs too, and so is a list that is split into pages. The tier of a link is the number of hubs above it.
- * While there is no hub, all links are in tier 0 and are requested at once. From then on:
+ * While there is no hub, all links are requested at once, in discovery order. Most queries never have one, so the tree
+ * is built only for the link that makes the root a hub. From then on:
  *
  * <ul>
  *   <li>lower tiers go first, and half the budget is reserved for them while they have open requests;
@@ -43,6 +44,8 @@ public final class FairShareFrontier extends Frontier {
     private final List<Tier> tiers = new ArrayList<>(List.of(new Tier()));
     private SupplierNode[] nodesByDocumentIndex = new SupplierNode[0];
     private int nextTurn;
+    /** Null once the tree is built. */
+    private @Nullable FrontierHistory history = new FrontierHistory();
 
     /** Creates a frontier; with {@code prefersYield}, suppliers next to documents that supported rows go first. */
     public FairShareFrontier(int maxDocuments, boolean prefersYield) {
@@ -55,23 +58,25 @@ public final class FairShareFrontier extends Frontier {
 
     @Override
     public void addDocument(Document document) {
-        SupplierNode supplier = getNode(document.getSupplier());
-        for (SupplierNode node = supplier; node != null; node = node.parent) {
-            if (node.linkCount++ == hubThreshold) {
-                moveOpenRequestsToHubTier(node);
-            }
+        if (history != null && history.getDocumentCount() == hubThreshold) {
+            buildTree(history);
+            history = null;
         }
-        if (supplier.queuedLinks == null) {
-            supplier.queuedLinks = new ArrayDeque<>(4);
-            enqueueSupplier(supplier);
+        if (history != null) {
+            history.addDocument(document);
+        } else {
+            enqueueLink(countLink(document), document);
         }
-        supplier.queuedLinks.add(document);
     }
 
     @Override
     public void closeRequest(Document document, Outcome outcome) {
         super.closeRequest(document, outcome);
-        addOpenCount(getNode(document.getSupplier()), -1);
+        if (history != null) {
+            history.closeRequest(document);
+        } else {
+            addOpenCount(getNode(document.getSupplier()), -1);
+        }
     }
 
     @Override
@@ -86,6 +91,9 @@ public final class FairShareFrontier extends Frontier {
     @Override
     @Nullable
     Document pollDocument() {
+        if (history != null) {
+            return history.pollDocument();
+        }
         for (int index = 0; index < tiers.size(); index++) {
             Tier tier = tiers.get(index);
             Document document = index == 0 || tier.openCount < window ? pollTier(tier) : null;
@@ -94,6 +102,37 @@ public final class FairShareFrontier extends Frontier {
             }
         }
         return null;
+    }
+
+    private void buildTree(FrontierHistory replayed) {
+        for (int position = 0; position < replayed.getDocumentCount(); position++) {
+            Document document = replayed.getDocument(position);
+            SupplierNode supplier = countLink(document);
+            if (replayed.isQueued(position)) {
+                enqueueLink(supplier, document);
+            } else if (!replayed.isClosed(document)) {
+                addOpenCount(supplier, 1);
+            }
+        }
+    }
+
+    /** Counts {@code document} in the subtrees that contain its supplier, and returns the supplier's node. */
+    private SupplierNode countLink(Document document) {
+        SupplierNode supplier = getNode(document.getSupplier());
+        for (SupplierNode node = supplier; node != null; node = node.parent) {
+            if (node.linkCount++ == hubThreshold) {
+                moveOpenRequestsToHubTier(node);
+            }
+        }
+        return supplier;
+    }
+
+    private void enqueueLink(SupplierNode supplier, Document document) {
+        if (supplier.queuedLinks == null) {
+            supplier.queuedLinks = new ArrayDeque<>(4);
+            enqueueSupplier(supplier);
+        }
+        supplier.queuedLinks.add(document);
     }
 
     private @Nullable Document pollTier(Tier tier) {
