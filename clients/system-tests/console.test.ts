@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { RowPage } from "@ltq/client";
+import { LtqClient, type RowPage } from "@ltq/client";
 import type { Page } from "playwright-core";
 import { assertAccessible, launchBrowser, openPage } from "./browser.js";
 import { startDemoCluster } from "./demo-cluster.js";
@@ -10,6 +10,12 @@ const browser = await launchBrowser();
 const cluster = await startDemoCluster();
 const pod = new TestPod();
 await pod.startServer(cluster);
+
+/** Returns the URL of a new document with `linkCount` links to absent documents. */
+function putHub(path: string, linkCount: number): string {
+  pod.putDocument(path, Array.from({ length: linkCount }, (_, index) => `<> :item <items/${index}.ttl> .`).join("\n"));
+  return pod.url + path;
+}
 
 async function submitQuery(page: Page, query: string, options: Record<string, string> = {}): Promise<void> {
   await page.getByLabel("SPARQL query").fill(PREFIX + query);
@@ -27,6 +33,9 @@ async function waitForLabel(page: Page, expectedLabel: string | RegExp): Promise
 test("renders the demo's homepage in the server's order, and stores no token", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
   assert.equal(new URL(page.url()).hash, "");
+  const expectedQuery = new URLSearchParams(new URL(cluster.consoleUrl).hash).get("query");
+  assert.equal(await page.getByLabel("SPARQL query").inputValue(), expectedQuery);
+  await page.getByLabel("Example", { exact: true }).selectOption("Homepage, newest first");
   const manifestRequest = page.waitForRequest("**/manifest");
   await page.keyboard.press("Enter");
   await waitForLabel(page, /Complete|Partial/);
@@ -119,9 +128,8 @@ test("keeps markup in literals as text, and links only to http(s) IRIs", async (
 });
 
 test("scrolls and filters a manifest of 200,000 entries", async (context) => {
-  pod.putDocument("/hub", Array.from({ length: 200_000 }, (_, index) => `<> :item <items/${index}.ttl> .`).join("\n"));
   const page = await openPage(context, browser, cluster.consoleUrl);
-  await submitQuery(page, `SELECT * { <${pod.url}/hub> :item ?item . ?item :name ?name }`, {
+  await submitQuery(page, `SELECT * { <${putHub("/hub", 200_000)}> :item ?item . ?item :name ?name }`, {
     "Maximum documents": "5",
   });
   await waitForLabel(page, "Partial");
@@ -159,14 +167,23 @@ test("reports an invalid query and an invalid token", async (context) => {
   await page.getByRole("alert").getByText("invalid_token").waitFor();
 });
 
-test("shows the cluster to operators only", async (context) => {
+test("shows nodes and the hottest pod to operators only", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
-  await page.keyboard.press("Enter");
+  // A pod is listed for its demand in the previous second, so the demand must last.
+  const client = new LtqClient({ servers: cluster.nodes.map((node) => node.url), getToken: () => cluster.userToken });
+  const request = { query: `${PREFIX}ASK { <${putHub("/hot", 20)}> :item/:name ?name }`, timeoutMs: 1000 };
+  const queries: Promise<unknown>[] = [];
+  const timer = setInterval(() => queries.push(client.streamQuery(request).collectResult()), 500).unref();
+  context.after(async () => {
+    clearInterval(timer);
+    await Promise.all(queries);
+  });
   await page.getByRole("tab", { name: "Cluster" }).click();
   await page.getByText("For operators only").waitFor();
   assert.equal(await page.getByRole("table").count(), 0);
   await page.getByLabel("Operator token").fill(cluster.operatorToken);
   await page.keyboard.press("Enter");
   for (const node of cluster.nodes) await page.getByRole("row", { name: `${node.id} ${node.url} ready` }).waitFor();
+  await page.getByRole("cell", { name: pod.url }).waitFor();
   await assertAccessible(page, "cluster");
 });

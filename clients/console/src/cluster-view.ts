@@ -71,7 +71,7 @@ function createCards(status: ClusterStatus): HTMLElement[] {
       "Hottest pods",
       podRows.length > 0
         ? createTable(["Pod", "Demand per second", "Queue length"], podRows)
-        : createElement("p", "muted", "No pod is in demand."),
+        : createElement("p", "muted", "No pod's demand reaches its rate limit."),
     ),
   ];
 }

@@ -61,7 +61,7 @@ export function createPostElement({ firstRow, likers, commentTextsById }: Post):
 
 function createAvatar(name: string): HTMLElement {
   const characters = Array.from(name.slice(0, 32));
-  const hue = characters.reduce((hash, character) => (hash * 31 + character.charCodeAt(0)) % 360, 0);
+  const hue = characters.reduce((hash, character) => ((hash + character.charCodeAt(0)) * 137) % 359, 0);
   const avatar = createElement("span", "avatar", characters[0] ?? "");
   avatar.ariaHidden = "true";
   avatar.style.setProperty("--hue", String(hue));

@@ -36,7 +36,7 @@ export class QueryRunner {
       await this.#showEvents(stream, signal);
       if (stream.id) await this.#loadDetails(stream.id, signal);
     } catch (error) {
-      if (!signal.aborted) this.#errorMessage.textContent = formatError(error);
+      if (!signal.aborted) this.#showError(formatError(error));
     }
   }
 
@@ -70,6 +70,11 @@ export class QueryRunner {
     this.#plan.textContent = `Query: ${id}\nNode: ${node}\n\n${explanation}`;
   }
 
+  #showError(message: string): void {
+    this.#errorMessage.textContent = message;
+    this.#errorMessage.scrollIntoView({ block: "center" });
+  }
+
   #setRunningStream(stream: QueryStream | undefined): void {
     this.#runningStream = stream;
     this.#cancelButton.disabled = !stream;
@@ -79,7 +84,7 @@ export class QueryRunner {
   #cancelQuery(): void {
     if (this.#runningStream?.id) {
       this.#client.cancelQuery(this.#runningStream.id).catch((error: unknown) => {
-        this.#errorMessage.textContent = `The cancellation failed. ${formatError(error)}`;
+        this.#showError(`The cancellation failed. ${formatError(error)}`);
       });
     } else if (this.#runningStream) {
       this.#controller.abort();

@@ -33,7 +33,7 @@ export class ResultsView {
     this.#hasEnded = false;
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
-    this.#note.textContent = "No rows.";
+    this.#note.textContent = "No rows received.";
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
   }

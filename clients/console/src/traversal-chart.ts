@@ -34,7 +34,7 @@ export class TraversalChart {
     this.#samples.push(sample);
     this.#renderChart();
     this.#legend.replaceChildren(
-      ...SERIES.map((name) =>
+      ...SERIES.filter((name) => name === "read" || sample.counts[name]).map((name) =>
         createElement(
           "li",
           `swatch ${name}`,

@@ -543,7 +543,7 @@ function createCards(status) {
     ),
     createCard(
       "Hottest pods",
-      podRows.length > 0 ? createTable(["Pod", "Demand per second", "Queue length"], podRows) : createElement("p", "muted", "No pod is in demand.")
+      podRows.length > 0 ? createTable(["Pod", "Demand per second", "Queue length"], podRows) : createElement("p", "muted", "No pod's demand reaches its rate limit.")
     )
   ];
 }
@@ -931,7 +931,7 @@ function createPostElement({ firstRow, likers, commentTextsById }) {
 }
 function createAvatar(name) {
   const characters = Array.from(name.slice(0, 32));
-  const hue = characters.reduce((hash, character) => (hash * 31 + character.charCodeAt(0)) % 360, 0);
+  const hue = characters.reduce((hash, character) => (hash + character.charCodeAt(0)) * 137 % 359, 0);
   const avatar = createElement("span", "avatar", characters[0] ?? "");
   avatar.ariaHidden = "true";
   avatar.style.setProperty("--hue", String(hue));
@@ -969,7 +969,7 @@ var ResultsView = class {
     this.#hasEnded = false;
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
-    this.#note.textContent = "No rows.";
+    this.#note.textContent = "No rows received.";
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
   }
@@ -1044,7 +1044,7 @@ var TraversalChart = class {
     this.#samples.push(sample);
     this.#renderChart();
     this.#legend.replaceChildren(
-      ...SERIES.map(
+      ...SERIES.filter((name) => name === "read" || sample.counts[name]).map(
         (name) => createElement(
           "li",
           `swatch ${name}`,
@@ -1205,7 +1205,7 @@ var QueryRunner = class {
       await this.#showEvents(stream, signal);
       if (stream.id) await this.#loadDetails(stream.id, signal);
     } catch (error) {
-      if (!signal.aborted) this.#errorMessage.textContent = formatError(error);
+      if (!signal.aborted) this.#showError(formatError(error));
     }
   }
   #resetViews(stream) {
@@ -1238,6 +1238,10 @@ Node: ${node}
 
 ${explanation}`;
   }
+  #showError(message) {
+    this.#errorMessage.textContent = message;
+    this.#errorMessage.scrollIntoView({ block: "center" });
+  }
   #setRunningStream(stream) {
     this.#runningStream = stream;
     this.#cancelButton.disabled = !stream;
@@ -1246,7 +1250,7 @@ ${explanation}`;
   #cancelQuery() {
     if (this.#runningStream?.id) {
       this.#client.cancelQuery(this.#runningStream.id).catch((error) => {
-        this.#errorMessage.textContent = `The cancellation failed. ${formatError(error)}`;
+        this.#showError(`The cancellation failed. ${formatError(error)}`);
       });
     } else if (this.#runningStream) {
       this.#controller.abort();
