@@ -24,14 +24,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Runs a scheduler and an HTTP client on one event loop, and decides when to write. An idle loop writes at once. A busy
- * one writes HTTP/2 requests on its tick, whose period grows with demand, and is not woken for new work in between.
+ * one takes new requests, unless they are urgent, and writes them on its tick. Ticks fall on multiples of their period
+ * on the monotonic clock, so all loops of a process send in one burst, which wakes the network stack once.
  * Confined to its event loop, except where a method says otherwise.
  */
 final class FetchLoop implements SchedulerHost {
     /** The demand per second from which requests are batched. Below it, a batch would rarely hold two pods. */
     private static final int MIN_BATCHING_DEMAND = 3000;
-    /** The demand per second at which the flush interval reaches its maximum. */
-    private static final int FULL_BATCHING_DEMAND = 10_000;
+    /** The demand per second from which the whole flush interval is used, rather than half of it. */
+    private static final int FULL_BATCHING_DEMAND = 6000;
 
     private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
 
@@ -81,7 +82,11 @@ final class FetchLoop implements SchedulerHost {
     /** Takes new requests of a session. Thread-safe. */
     void submitWaiters(List<Waiter> waiters) {
         inbox.add(waiters);
-        scheduleWork();
+        if (!batching) {
+            scheduleWork();
+        } else if (containsUrgent(waiters) && !eventLoop.isShuttingDown()) {
+            eventLoop.execute(workTask);
+        }
     }
 
     /** Thread-safe. */
@@ -119,6 +124,15 @@ final class FetchLoop implements SchedulerHost {
         submitWaiters(List.of(waiter));
     }
 
+    private static boolean containsUrgent(List<Waiter> waiters) {
+        for (int index = 0; index < waiters.size(); index++) {
+            if (waiters.get(index).isUrgent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void scheduleWork() {
         if (workScheduled.get() || workScheduled.getAndSet(true) || eventLoop.isShuttingDown()) {
             return;
@@ -136,15 +150,19 @@ final class FetchLoop implements SchedulerHost {
         }
         try {
             clock.updateTime();
-            for (List<Waiter> waiters = inbox.poll(); waiters != null; waiters = inbox.poll()) {
-                waiters.forEach(this::acceptWaiter);
-            }
+            drainInbox();
             client.sendRequests(!batching);
         } finally {
             workScheduled.set(false);
             if (!inbox.isEmpty()) {
                 scheduleWork();
             }
+        }
+    }
+
+    private void drainInbox() {
+        for (List<Waiter> waiters = inbox.poll(); waiters != null; waiters = inbox.poll()) {
+            waiters.forEach(this::acceptWaiter);
         }
     }
 
@@ -177,12 +195,13 @@ final class FetchLoop implements SchedulerHost {
         int demand = scheduler.getDemandPerSecond();
         batching = demand >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
         long unbatchedPeriodNanos = demand > 0 ? ACTIVE_TICK_NANOS : RunningClock.MAX_TICK_NANOS;
-        long periodNanos = batching
-                ? maxFlushIntervalNanos * Math.min(demand, FULL_BATCHING_DEMAND) / FULL_BATCHING_DEMAND
-                : unbatchedPeriodNanos;
-        eventLoop.schedule(this::runTick, periodNanos, NANOSECONDS);
+        long flushIntervalNanos = demand >= FULL_BATCHING_DEMAND ? maxFlushIntervalNanos : maxFlushIntervalNanos / 2;
+        long periodNanos = batching ? flushIntervalNanos : unbatchedPeriodNanos;
         clock.beginTick();
+        eventLoop.schedule(
+                this::runTick, periodNanos - Math.floorMod(clock.getMonotonicNanos(), periodNanos), NANOSECONDS);
         scheduler.runTimers();
+        drainInbox();
         client.maintainConnections();
         client.sendRequests(true);
     }

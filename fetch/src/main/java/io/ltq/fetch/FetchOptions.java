@@ -84,7 +84,7 @@ public final class FetchOptions {
     @Option(
             names = "--pod-flush-interval-ms",
             paramLabel = "MS",
-            description = "Longest time for which HTTP/2 requests are collected under load. Default: 8.")
+            description = "Longest time for which requests are collected under load. Default: 10.")
     private @Nullable Integer flushIntervalMs;
 
     @Option(

@@ -18,7 +18,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -121,11 +120,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return cache.getSizeBytes();
     }
 
-    /** Returns the pods for which queries asked most in the previous second, and at least as often as their limit. */
+    /** Returns the pods whose demand reached their limit in the previous second, or that still have a queue from that. */
     public List<PodLoad> getHottestPods(int limit) {
         return router.getLoops().stream()
                 .flatMap(loop -> loop.scheduler.getHottestPods().stream())
-                .sorted(Comparator.comparingInt(PodLoad::demandPerSecond).reversed())
+                .sorted(PodLoad.HOTTEST_FIRST)
                 .limit(limit)
                 .toList();
     }

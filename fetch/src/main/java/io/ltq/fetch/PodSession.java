@@ -33,12 +33,21 @@ final class PodSession implements FetchSession {
 
     @Override
     public void requestDocument(int requestId, String iri) {
+        addWaiter(requestId, iri, false);
+    }
+
+    @Override
+    public void requestUrgentDocument(int requestId, String iri) {
+        addWaiter(requestId, iri, true);
+    }
+
+    private void addWaiter(int requestId, String iri, boolean urgent) {
         DocumentUrl url = DocumentUrl.parse(iri);
         if (url == null) {
             listener.onResult(requestId, MALFORMED_URL);
             return;
         }
-        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator());
+        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), urgent);
         int loopIndex = router.getHomeIndex(waiter);
         List<Waiter> batch = batches.get(loopIndex);
         if (batch == null) {

@@ -114,7 +114,11 @@ abstract class LoopbackFixture {
                 .openSession(
                         context, (requestId, result) -> results.get(requestId).complete(result));
         for (int index = 0; index < urls.size(); index++) {
-            session.requestDocument(index, urls.get(index));
+            if (index == 0) {
+                session.requestUrgentDocument(index, urls.get(index));
+            } else {
+                session.requestDocument(index, urls.get(index));
+            }
         }
         session.flushRequests();
         return results;

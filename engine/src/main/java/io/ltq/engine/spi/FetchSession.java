@@ -9,6 +9,11 @@ public interface FetchSession extends AutoCloseable {
      */
     void requestDocument(int requestId, String url);
 
+    /** As {@link #requestDocument}, for a request on the path to a query's first rows: it does not wait for a batch. */
+    default void requestUrgentDocument(int requestId, String url) {
+        requestDocument(requestId, url);
+    }
+
     /** Submits the queued requests as one batch. */
     void flushRequests();
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseCache {
     private static final int ENTRY_OVERHEAD_BYTES = 600;
-    private static final int STALE_RETENTION_SECONDS = 30;
+    private static final int STALE_RETENTION_SECONDS = 10;
     private static final int MAX_RETENTION_SECONDS = 3600;
 
     private record Key(String url, CredentialScope scope) {}

@@ -30,11 +30,18 @@ public final class ResponseInterpreter {
     public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
 
     private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
+    private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
 
     /** Returns whether the body is data. The RDF body of an error status is not. */
-    public static boolean hasRdfBody(ResponseHead head) {
-        return (head.getStatus() == 200 || head.getStatus() == 203)
-                && RdfSyntax.findByContentType(getContentType(head)) != null;
+    public boolean hasRdfBody(ResponseHead head) {
+        String contentType = getContentType(head);
+        if (!contentType.equals(lastRdfContentType)) {
+            if (RdfSyntax.findByContentType(contentType) == null) {
+                return false;
+            }
+            lastRdfContentType = contentType;
+        }
+        return head.getStatus() == 200 || head.getStatus() == 203;
     }
 
     /** Interprets a response for which {@link #hasRdfBody} holds. */

@@ -61,20 +61,15 @@ public final class UrlHistory {
 
     /** Returns whether {@code response}, not yet recorded, is large or likely to be requested again while usable. */
     public boolean predictsReuse(DocumentUrl url, PodResponse response) {
-        long usableMillis = Math.max(
-                SECONDS.toMillis(response.directives().lifetimeSeconds()),
-                response.scope().isAnonymous() ? REPETITION_WINDOW_MS : 0);
-        return (usableMillis > 0 && getResponseAgeMillis(url) < usableMillis)
+        long usableMillis = Math.max(SECONDS.toMillis(response.directives().lifetimeSeconds()), REPETITION_WINDOW_MS);
+        return (response.scope().isAnonymous() && getResponseAgeMillis(url) < usableMillis)
                 || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
     }
 
-    /** Records {@code response}, unless it is private, uncacheable and not {@code stored}, and so gives no hint. */
+    /** Records {@code response}, unless it is private and not {@code stored}, and so gives no hint. */
     public void recordResponse(DocumentUrl url, PodResponse response, boolean stored) {
         CacheDirectives directives = response.directives();
-        if (!stored
-                && directives.lifetimeSeconds() == 0
-                && !directives.declaredPublic()
-                && !response.scope().isAnonymous()) {
+        if (!stored && !directives.declaredPublic() && !response.scope().isAnonymous()) {
             return;
         }
         int slot = getSlot(url);

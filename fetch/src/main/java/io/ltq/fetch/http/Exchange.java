@@ -35,6 +35,9 @@ public interface Exchange {
     /** Returns whether this is the retry of a request that failed with {@link Failure#STALE_CONNECTION}. */
     boolean requiresNewConnection();
 
+    /** Returns whether the request is written without waiting for the next batch. */
+    boolean isUrgent();
+
     /** Decides, immediately before the socket write, whether the request may be sent. */
     WriteDecision beginWrite(Handle handle);
 

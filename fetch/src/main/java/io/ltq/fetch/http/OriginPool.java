@@ -73,7 +73,11 @@ final class OriginPool {
 
     void addExchange(Exchange exchange) {
         (exchange.requiresNewConnection() ? newConnectionQueue : queue).add(exchange);
-        requestDispatch();
+        if (exchange.isUrgent()) {
+            client.scheduleDispatch(this, false);
+        } else {
+            requestDispatch();
+        }
     }
 
     void requestDispatch() {

@@ -38,6 +38,12 @@ final class FairQueue {
         return userLanes.size();
     }
 
+    /** Returns an upper bound on the number of requests. */
+    int estimateLength() {
+        return sharedLane.size()
+                + userLanes.values().stream().mapToInt(ArrayDeque::size).sum();
+    }
+
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */
     boolean isNextPaced() {
         PodRequest next = peekShared();

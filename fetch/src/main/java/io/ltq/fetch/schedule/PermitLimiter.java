@@ -2,7 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.ltq.fetch.SendAuthority;
 
 /**
  * The permits of one pod. A permit is reserved while its request waits for a socket, in use from the write, and free
@@ -17,7 +17,9 @@ final class PermitLimiter {
     static final long RELEASE_DELAY_NANOS = MILLISECONDS.toNanos(1005);
 
     /** When the permits of arrived requests become free, in no order. */
-    private final LongArrayList releaseTimes = new LongArrayList(4);
+    private final long[] releaseTimes = new long[SendAuthority.POD_PERMIT_COUNT];
+
+    private int arrivedCount;
 
     private int reservedCount;
     private int inTransitCount;
@@ -54,15 +56,15 @@ final class PermitLimiter {
     /** Records that one request in transit arrives by {@code latestArrivalNanos} or never. */
     void recordArrival(long latestArrivalNanos) {
         inTransitCount--;
-        releaseTimes.add(latestArrivalNanos + RELEASE_DELAY_NANOS);
+        releaseTimes[arrivedCount++] = latestArrivalNanos + RELEASE_DELAY_NANOS;
     }
 
     /** Returns the earliest time at which another permit can become free. */
     long getNextReleaseNanos(long nowNanos) {
         long earliestNanos = nowNanos + RELEASE_DELAY_NANOS;
-        for (int index = 0; index < releaseTimes.size(); index++) {
-            if (releaseTimes.getLong(index) > nowNanos) {
-                earliestNanos = Math.min(earliestNanos, releaseTimes.getLong(index));
+        for (int index = 0; index < arrivedCount; index++) {
+            if (releaseTimes[index] > nowNanos) {
+                earliestNanos = Math.min(earliestNanos, releaseTimes[index]);
             }
         }
         return earliestNanos;
@@ -74,11 +76,11 @@ final class PermitLimiter {
     }
 
     private int getUsedCount(long nowNanos) {
-        for (int index = releaseTimes.size() - 1; index >= 0; index--) {
-            if (releaseTimes.getLong(index) <= nowNanos) {
-                releaseTimes.removeLong(index);
+        for (int index = arrivedCount - 1; index >= 0; index--) {
+            if (releaseTimes[index] <= nowNanos) {
+                releaseTimes[index] = releaseTimes[--arrivedCount];
             }
         }
-        return inTransitCount + releaseTimes.size();
+        return inTransitCount + arrivedCount;
     }
 }

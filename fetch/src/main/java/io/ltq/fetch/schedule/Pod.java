@@ -39,6 +39,9 @@ final class Pod {
     /** Until when queries are assumed to compete for the pod's public documents. */
     long contendedUntilNanos;
 
+    /** Makes a busy pod's documents be looked up in the cache even if the URL history has forgotten them. */
+    boolean hasStoredResponse;
+
     long nextPacedNanos;
     long meanResponseNanos = MILLISECONDS.toNanos(100);
     long lastResponseNanos;
@@ -56,6 +59,8 @@ final class Pod {
 
     long demandWindow;
     int demandCount;
+    /** Whether it is a candidate for the hottest pods. */
+    boolean hot;
 
     Pod(String key) {
         this.key = key;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.PodResponse;
-import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.cache.ResponseInterpreter.SentRequest;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
@@ -65,6 +64,11 @@ final class PodExchange implements Exchange {
     @Override
     public List<HeaderField> getHeaderFields() {
         return headerFields;
+    }
+
+    @Override
+    public boolean isUrgent() {
+        return request.urgent;
     }
 
     @Override
@@ -135,7 +139,7 @@ final class PodExchange implements Exchange {
         if (retried) {
             return false;
         }
-        if (ResponseInterpreter.hasRdfBody(head)) {
+        if (scheduler.interpreter.hasRdfBody(head)) {
             documentHead = head;
             return true;
         }

@@ -31,6 +31,7 @@ final class PodRequest {
     final PodLocation location;
     final String user;
     final boolean requiresNewConnection;
+    final boolean urgent;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
     /** The stale response that this request replaces. */
@@ -59,6 +60,7 @@ final class PodRequest {
         this.token = token;
         this.stored = stored;
         url = waiter.url;
+        urgent = waiter.isUrgent();
         locator = waiter.locator;
         location = waiter.location;
         user = waiter.requester.context.user();

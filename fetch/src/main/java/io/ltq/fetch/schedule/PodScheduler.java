@@ -166,7 +166,7 @@ public final class PodScheduler {
         if (pod.isUnused(nowNanos)) {
             pods.removePod(pod);
         } else {
-            wheel.schedulePod(pod);
+            wheel.schedulePod(pod, nowNanos + PermitLimiter.RELEASE_DELAY_NANOS);
         }
     }
 

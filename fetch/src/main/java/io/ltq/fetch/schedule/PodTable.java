@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,8 @@ final class PodTable {
             pod.demandWindow = demandWindow;
             pod.demandCount = 0;
         }
-        if (++pod.demandCount == MIN_REPORTED_DEMAND) {
+        if (++pod.demandCount >= MIN_REPORTED_DEMAND && !pod.hot) {
+            pod.hot = true;
             hotPods.add(pod);
         }
     }
@@ -70,14 +70,16 @@ final class PodTable {
             return;
         }
         hottestPods = hotPods.stream()
-                .sorted(Comparator.comparingInt(pod -> -pod.demandCount))
+                .map(pod ->
+                        new PodLoad(pod.key + "/", pod.demandCount, pod.queue == null ? 0 : pod.queue.estimateLength()))
+                .sorted(PodLoad.HOTTEST_FIRST)
                 .limit(MAX_REPORTED_PODS)
-                .map(pod -> new PodLoad(
-                        pod.key + "/",
-                        pod.demandCount,
-                        pod.queue == null ? 0 : pod.queue.listRequests().size()))
                 .toList();
-        hotPods.clear();
+        for (Pod pod : hotPods) {
+            pod.demandCount = 0;
+            pod.hot = pod.queue != null;
+        }
+        hotPods.removeIf(pod -> !pod.hot);
         demandWindow = nowNanos / DEMAND_WINDOW_NANOS;
         previousDemandCount = demandCount;
         demandCount = 0;

@@ -48,8 +48,9 @@ final class RequestCoalescer {
     @Nullable
     PodRequest attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
-        PodResponse storedAnonymous = cache.findResponse(waiter.url, CredentialScope.ANONYMOUS);
         boolean seenBefore = history.getResponseAgeMillis(waiter.url) != Long.MAX_VALUE;
+        PodResponse storedAnonymous =
+                seenBefore || pod.hasStoredResponse ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS) : null;
         PodResponse storedOwn = token != null && seenBefore ? cache.findResponse(waiter.url, waiter.scope) : null;
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
@@ -206,6 +207,7 @@ final class RequestCoalescer {
                         || scheduler.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND);
         if (admitted) {
             cache.storeResponse(request.url, response);
+            request.pod.hasStoredResponse = true;
         } else if (request.stored != null) {
             cache.removeResponse(request.url, request.scope);
         }

@@ -52,7 +52,7 @@ public final class RunningClock {
     }
 
     /** Returns the process's monotonic time at the last update; leases, deadlines and freshness use that clock. */
-    long getMonotonicNanos() {
+    public long getMonotonicNanos() {
         return monotonicNanos;
     }
 

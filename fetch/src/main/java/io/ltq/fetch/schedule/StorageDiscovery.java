@@ -167,7 +167,7 @@ final class StorageDiscovery {
         };
         scheduler.counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
         scheduler.host.resubmitWaiter(
-                new Waiter(new Requester(context, null, unlessRelocated, null), 0, url, cause.locator));
+                new Waiter(new Requester(context, null, unlessRelocated, null), 0, url, cause.locator, false));
         return true;
     }
 

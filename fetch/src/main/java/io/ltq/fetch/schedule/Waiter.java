@@ -17,6 +17,7 @@ public final class Waiter {
     final Requester requester;
     final int requestId;
     final DocumentUrl url;
+    private final boolean urgent;
     PodLocator locator;
     PodLocation location;
     /** The session's credential, if it may be sent to this document's origin. */
@@ -40,11 +41,16 @@ public final class Waiter {
     boolean requiresNewConnection;
     private boolean counted;
 
-    public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator) {
+    public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, boolean urgent) {
+        this.urgent = urgent;
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
         locatePod(locator);
+    }
+
+    public boolean isUrgent() {
+        return urgent;
     }
 
     public PodLocator getLocator() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Reason;
+import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
@@ -79,7 +80,10 @@ class PodLimitTest {
     @Test
     void sendsTenRequestsAtOnceAndNeverShedsOneUser() {
         List<Demand> demands = pods.requestDocuments("alice", "/pod/", 200);
-        pods.runFor(23_000);
+        pods.runFor(5000);
+        assertThat(pods.scheduler.getHottestPods())
+                .containsExactly(new PodLoad(SimulatedPods.ORIGIN + "/pod/", 0, 160));
+        pods.runFor(18_000);
 
         assertThat(demands).allMatch(Demand::isRead);
         assertThat(demands.subList(0, 10)).extracting(Demand::getWaitMs).containsOnly(100L);

@@ -128,7 +128,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             demand.user = user;
             demand.startMs = nowMs;
             demand.requester = requester;
-            resubmitWaiter(new Waiter(requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator));
+            resubmitWaiter(new Waiter(requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator, false));
         }
         return demands;
     }
