@@ -8,26 +8,30 @@ import io.ltq.engine.spi.TimeSource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
     /** The first requests are the sequential hops from the seed, on which the time to the first row depends. */
     private static final int URGENT_REQUEST_COUNT = 64;
 
+    private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    private final long id = NEXT_ID.getAndIncrement();
     private final FetchContext context;
     private final FetchListener listener;
     private final RequestRouter router;
     private final TimeSource time;
     private final FaultDelay faultDelay = new FaultDelay();
     private final Int2ObjectMap<OpenRequest> localRequests = Int2ObjectMaps.synchronize(new Int2ObjectOpenHashMap<>());
+    private final Queue<RequestSender> senders = new ConcurrentLinkedQueue<>();
     private long requestCount;
     private volatile boolean closed;
 
     // Guarded by this.
     private final FetchSession localSession;
-    private final Set<RequestSender> senders = new HashSet<>();
     private long recordedLocalDelayNanos;
 
     ClusterSession(
@@ -59,7 +63,7 @@ final class ClusterSession implements FetchSession {
     @Override
     public long getFaultDelayNanos() {
         recordLocalDelay();
-        return faultDelay.getTotalNanos();
+        return getRecordedDelayNanos();
     }
 
     @Override
@@ -67,8 +71,15 @@ final class ClusterSession implements FetchSession {
         closed = true;
         router.removeSession(this);
         localSession.close();
-        senders.forEach(sender -> sender.closeSession(this));
-        senders.clear();
+        senders.forEach(sender -> sender.closeSession(id));
+    }
+
+    long getId() {
+        return id;
+    }
+
+    long getRecordedDelayNanos() {
+        return faultDelay.getTotalNanos();
     }
 
     FetchContext getContext() {
@@ -104,9 +115,13 @@ final class ClusterSession implements FetchSession {
         }
     }
 
-    /** Registers a connection that must learn of this session's end; returns false if it has ended already. */
-    synchronized boolean addSender(RequestSender sender) {
-        return !closed && senders.add(sender);
+    /**
+     * Registers a connection that must learn of this session's end; returns false if it has ended already. It runs under
+     * the connection's lock, so it must not take this session's.
+     */
+    boolean addSender(RequestSender sender) {
+        senders.add(sender);
+        return !closed;
     }
 
     private void onLocalResult(int requestId, FetchResult result) {

@@ -16,7 +16,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
 /**
- * The wire form of contexts and results. An instance serves one direction of one connection, on its event loop, because
+ * The wire form of contexts and results. An instance serves one direction of one connection, in frame order, because
  * a content type is sent only when it differs from the previous one.
  *
  * <p>Monotonic clocks differ between nodes, so times travel as differences. The owner dates the query's acceptance by
@@ -34,8 +34,12 @@ final class FetchCodec {
     private String contentType = "";
 
     /** Returns the number that identifies a request on one connection; its lowest bit asks for an immediate reply. */
-    static int toRequestNumber(int sequenceNumber, boolean urgent) {
-        return (sequenceNumber << 1) | (urgent ? 1 : 0);
+    static int toRequestNumber(int slot, boolean urgent) {
+        return (slot << 1) | (urgent ? 1 : 0);
+    }
+
+    static int toSlot(int requestNumber) {
+        return requestNumber >>> 1;
     }
 
     static boolean isUrgent(int requestNumber) {

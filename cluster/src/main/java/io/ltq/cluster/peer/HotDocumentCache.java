@@ -1,51 +1,87 @@
 package io.ltq.cluster.peer;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.engine.spi.FetchResult.Fetched;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An executor's copies of the most requested documents that may serve any user, so that their owners are no hot spot.
- * A document is admitted when it arrives a second time within a few seconds; most arrive once, and cost only one array
- * write here. Thread-safe.
+ *
+ * <p>Most URLs are requested once, so the table is direct-mapped and a miss reads one byte. A document is admitted when
+ * it arrives twice with no other arrival in its slot, which under load means within a few seconds.
+ *
+ * <p>Thread-safe, with one thread calling {@link #evictExpiredDocuments}. The fingerprints are only hints, so a race on
+ * them changes no more than which documents are cached.
  */
 final class HotDocumentCache {
     private static final long MAX_BYTES = 64L << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 300;
-    private static final int RECENT_URL_COUNT = 1 << 16;
+    private static final int ENTRY_OVERHEAD_BYTES = 250;
+    private static final int MAX_RETENTION_SECONDS = 60;
+    private static final int SLOT_COUNT = 1 << 16;
+    private static final int SLOTS_PER_EVICTION_CALL = 1024;
 
-    /** A direct-mapped set. A race or collision only changes which documents are cached. */
-    private final int[] recentUrlHashes = new int[RECENT_URL_COUNT];
+    private record Entry(String url, Fetched document) {
+        static int countBytes(@Nullable Entry entry) {
+            return entry == null ? 0 : ENTRY_OVERHEAD_BYTES + entry.url.length() + entry.document.body().length;
+        }
+    }
 
-    private final Cache<String, Fetched> documents = Caffeine.newBuilder()
-            .maximumWeight(MAX_BYTES)
-            .weigher((String url, Fetched document) -> ENTRY_OVERHEAD_BYTES + url.length() + document.body().length)
-            .executor(Runnable::run)
-            .build();
+    private final byte[] lastArrivalFingerprints = new byte[SLOT_COUNT];
+    private final byte[] entryFingerprints = new byte[SLOT_COUNT];
+    private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
+    private final AtomicLong byteCount = new AtomicLong();
+    private int nextEvictionSlot;
 
     /** Returns a cached document, which the caller must check with {@link #isFresh}. */
     @Nullable
     Fetched findDocument(String url) {
-        return documents.getIfPresent(url);
+        int hash = HashCommon.mix(url.hashCode());
+        Entry entry = entryFingerprints[toSlot(hash)] == toFingerprint(hash) ? entries.get(toSlot(hash)) : null;
+        return entry != null && entry.url().equals(url) ? entry.document() : null;
     }
 
     void offerDocument(String url, Fetched document) {
         if (document.sharedLifetimeNanos() <= 0) {
             return;
         }
-        int hash = url.hashCode();
-        int index = (hash ^ (hash >>> 16)) & (RECENT_URL_COUNT - 1);
-        if (recentUrlHashes[index] == hash) {
-            documents.put(url, document);
-        } else {
-            recentUrlHashes[index] = hash;
+        int hash = HashCommon.mix(url.hashCode());
+        int slot = toSlot(hash);
+        if (lastArrivalFingerprints[slot] != toFingerprint(hash)) {
+            lastArrivalFingerprints[slot] = toFingerprint(hash);
+        } else if (byteCount.get() + document.body().length <= MAX_BYTES) {
+            replaceEntry(slot, new Entry(url, document));
+            entryFingerprints[slot] = toFingerprint(hash);
+        }
+    }
+
+    /** Examines the next part of the table. */
+    void evictExpiredDocuments(long nowNanos) {
+        for (int count = 0; count < SLOTS_PER_EVICTION_CALL; count++) {
+            int slot = toSlot(nextEvictionSlot++);
+            Entry entry = entries.get(slot);
+            if (entry != null && !isFresh(entry.document(), MAX_RETENTION_SECONDS, nowNanos)) {
+                replaceEntry(slot, null);
+            }
         }
     }
 
     static boolean isFresh(Fetched document, int maxAgeSeconds, long nowNanos) {
         return nowNanos - document.sentAtNanos()
                 < Math.min(document.sharedLifetimeNanos(), TimeUnit.SECONDS.toNanos(maxAgeSeconds));
+    }
+
+    private void replaceEntry(int slot, @Nullable Entry entry) {
+        byteCount.addAndGet(Entry.countBytes(entry) - (long) Entry.countBytes(entries.getAndSet(slot, entry)));
+    }
+
+    private static int toSlot(int hash) {
+        return hash & (SLOT_COUNT - 1);
+    }
+
+    private static byte toFingerprint(int hash) {
+        return (byte) (hash >>> 24);
     }
 }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -41,7 +40,7 @@ final class RequestRouter {
     private final TransportContext context;
     private final Membership membership;
     private final SenderLookup senders;
-    private final Set<ClusterSession> sessions = ConcurrentHashMap.newKeySet();
+    private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
 
     /** Bounded by the open requests of this node's queries. */
     private final BlockingQueue<WaitingRequest> waitingRequests = new LinkedBlockingQueue<>();
@@ -56,11 +55,16 @@ final class RequestRouter {
     }
 
     void addSession(ClusterSession session) {
-        sessions.add(session);
+        sessions.put(session.getId(), session);
     }
 
     void removeSession(ClusterSession session) {
-        sessions.remove(session);
+        sessions.remove(session.getId());
+    }
+
+    @Nullable
+    ClusterSession findSession(long sessionId) {
+        return sessions.get(sessionId);
     }
 
     /** The caller must flush the request's session afterwards. */
@@ -109,7 +113,8 @@ final class RequestRouter {
         if (!policy.equals(policyState.locator().getPolicy())) {
             policyState = new PolicyState(policy);
         }
-        sessions.forEach(ClusterSession::recordLocalDelay);
+        policyState.hotDocuments().evictExpiredDocuments(context.time().getNanos());
+        sessions.values().forEach(ClusterSession::recordLocalDelay);
         routeWaitingRequests();
     }
 

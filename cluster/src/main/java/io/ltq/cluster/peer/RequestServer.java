@@ -9,13 +9,15 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The owner's side of one connection: it passes requests to the local fetcher and queues the results. Its sessions, and
- * the credentials in them, end with the connection. Confined to the connection's event loop.
+ * the credentials in them, end with the connection. Confined to the connection's event loop, except that any
+ * thread encodes results, under the connection's lock.
  */
 final class RequestServer {
     private static final byte[] NO_BODY = new byte[0];
@@ -28,7 +30,7 @@ final class RequestServer {
     private final List<ServedSession> unflushedSessions = new ArrayList<>();
 
     /** The large bodies that the executor may still read, by body id. */
-    private final Long2ObjectMap<byte[]> announcedBodies = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<byte[]> announcedBodies = Long2ObjectMaps.synchronize(new Long2ObjectOpenHashMap<>());
 
     private long nextBodyId;
 

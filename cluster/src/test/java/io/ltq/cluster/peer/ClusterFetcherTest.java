@@ -163,6 +163,24 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void lateResultOfClosedSessionNeverReachesAnotherSession() throws Exception {
+        startNodes(null);
+        FetchSession closedSession = openSession(60);
+        sendRequest(closedSession);
+        Request lateRequest = ownerPods.takeRequest();
+        closedSession.close();
+        int requestId = sendRequest(openSession(60));
+        Request request = ownerPods.takeRequest();
+        assertThat(request.id()).as("reused slot").isEqualTo(lateRequest.id());
+
+        lateRequest.complete(createDocument(10, 0));
+        request.complete(ABSENT);
+
+        assertThat(waitForResult(requestId)).isEqualTo(ABSENT);
+        assertThat(results).hasSize(1);
+    }
+
+    @Test
     void reportsFaultDelayOfOwner() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);
@@ -218,13 +236,13 @@ class ClusterFetcherTest {
     void boundsOpenRequestsAtOwnerAndAnswersAll() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);
-        int requestCount = RequestSender.MAX_OPEN_REQUEST_COUNT + 5000;
+        int requestCount = RequestTable.CAPACITY + 5000;
         for (int count = 0; count < requestCount; count++) {
             sendRequest(session);
         }
         await().atMost(TIMEOUT)
                 .during(Duration.ofMillis(300))
-                .until(() -> ownerPods.requests.size() == RequestSender.MAX_OPEN_REQUEST_COUNT);
+                .until(() -> ownerPods.requests.size() == RequestTable.CAPACITY);
 
         Fetched document = createDocument(1000, 0);
         for (int count = 0; count < requestCount; count++) {

@@ -28,7 +28,8 @@ import picocli.CommandLine.Option;
  */
 public final class PeerTransportBenchmark implements Callable<Integer> {
     private static final int DOCUMENTS_PER_QUERY = 9000;
-    private static final int MAX_POD_DELAY_MS = 32;
+    private static final int POPULARITY_SKEW = 3;
+    private static final int MAX_POD_DELAY_MS = 400;
     private static final PodCredential CREDENTIAL = new PodCredential.Bearer("t".repeat(600));
 
     private final LongAdder resultCount = new LongAdder();
@@ -113,8 +114,7 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
     /** Each millisecond, sends one event loop's share of requests and completes the responses that are due. */
     private final class LoadGenerator implements Runnable {
         private final Node node;
-        private final FetchResult document =
-                new FetchResult.Fetched(new byte[bodyBytes], "text/turtle", new byte[32], Access.CREDENTIALED, 0, 0, 0);
+
         private final List<Queue<Request>> responsesByTick = Stream.<Queue<Request>>generate(ConcurrentLinkedQueue::new)
                 .limit(MAX_POD_DELAY_MS)
                 .toList();
@@ -136,16 +136,25 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
         public void run() {
             Queue<Request> due = responsesByTick.get(tickCount++ % MAX_POD_DELAY_MS);
             while (!due.isEmpty()) {
-                due.remove().complete(document);
+                due.remove().complete(createDocument());
             }
             for (int count = documentsPerSecond / 1000 / eventLoopCount; count > 0; count--) {
                 if (requestCount % DOCUMENTS_PER_QUERY == 0) {
                     startQuery();
                 }
-                int pod = ThreadLocalRandom.current().nextInt(2_000_000);
+                int pod =
+                        (int) (2_000_000 * Math.pow(ThreadLocalRandom.current().nextDouble(), POPULARITY_SKEW));
                 session.requestDocument(requestCount++, PeerTestCluster.ORIGIN + "/u" + pod + "/posts/17");
             }
             session.flushRequests();
+        }
+
+        /** A third of the documents may be shared, but expire at once, so that every request is sent. */
+        private FetchResult createDocument() {
+            boolean shareable = ThreadLocalRandom.current().nextInt(3) == 0;
+            Access access = shareable ? Access.ANONYMOUS : Access.CREDENTIALED;
+            return new FetchResult.Fetched(
+                    new byte[bodyBytes], "text/turtle", new byte[32], access, 0, 0, shareable ? 1 : 0);
         }
 
         private void startQuery() {

@@ -1,5 +1,6 @@
 package io.ltq.cluster.membership.view;
 
+import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 
 import io.ltq.cluster.Member;
@@ -27,13 +28,23 @@ public final class PermitTable {
     /** Oldest first; the last is the current layout's. */
     private final List<ShardAllocator> allocators;
 
-    private final @Nullable Member[] owners = new Member[SHARD_COUNT];
+    /** Whether each shard's permits all belong to its owner, which is the usual case. */
+    private final boolean exclusive;
+
+    /** By shard, one more than the owner's index among the registrations, or 0 if that is not yet computed. */
+    private final short[] ownerNumbers = new short[SHARD_COUNT];
+
+    private final int selfIndex;
     private final @Nullable Result[] permits = new Result[SHARD_COUNT];
 
     /** {@code previous} is this node's last table of the same cluster; {@code nowNanos} is after it read the view. */
     public PermitTable(ClusterView view, Member self, @Nullable PermitTable previous, long leaseNanos, long nowNanos) {
         this.view = view;
         this.self = view.findRegistration(self);
+        this.selfIndex = this.self == null ? -1 : view.listRegistrations().indexOf(this.self);
+        this.exclusive = view.retiredLayouts().isEmpty()
+                && view.listRegistrations().stream()
+                        .allMatch(member -> member.state() == MemberState.ACTIVE && member.standbyPermitCount() == 0);
         this.releaseTimes =
                 new ReleaseTimes(view, previous == null ? null : previous.releaseTimes, leaseNanos, nowNanos);
         this.allocators = Stream.concat(
@@ -52,18 +63,16 @@ public final class PermitTable {
     }
 
     public @Nullable Member getOwner(int shard) {
-        Member owner = owners[shard];
-        if (owner == null) {
-            Allocation allocation = allocators.get(allocators.size() - 1).allocateShard(shard);
-            owner = allocation == null ? null : allocation.owner().member();
-            owners[shard] = owner;
-        }
-        return owner;
+        int index = getOwnerIndex(shard);
+        return index < 0 ? null : view.listRegistrations().get(index).member();
     }
 
     public int getPermitCount(int shard, long nowNanos) {
         if (self == null || nowNanos - releaseTimes.getInitialReleaseNanos() < 0) {
             return 0;
+        }
+        if (exclusive) {
+            return getOwnerIndex(shard) == selfIndex ? POD_PERMIT_COUNT : 0;
         }
         Result result = permits[shard];
         if (result == null || nowNanos - result.validUntilNanos() >= 0) {
@@ -84,5 +93,16 @@ public final class PermitTable {
             Release release = releaseTimes.findRelease(layout, registration);
             return release == null || release.isComplete(nowNanos) ? null : sender;
         });
+    }
+
+    /** Returns -1 if there is no member. */
+    private int getOwnerIndex(int shard) {
+        if (ownerNumbers[shard] == 0) {
+            Allocation allocation = allocators.get(allocators.size() - 1).allocateShard(shard);
+            if (allocation != null) {
+                ownerNumbers[shard] = (short) (view.listRegistrations().indexOf(allocation.owner()) + 1);
+            }
+        }
+        return ownerNumbers[shard] - 1;
     }
 }

@@ -2,31 +2,40 @@ package io.ltq.cluster.peer.transport;
 
 import io.ltq.cluster.peer.PeerCounter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Collects messages from any thread and encodes them in batches on the channel's event loop.
+ * Collects messages from any thread and writes them in batches on the channel's event loop. The sending thread encodes
+ * its message, whose body is still in that core's cache, so the event loop receives only contiguous bytes.
  *
- * <p>Invariant: nothing is encoded while the channel is unwritable, so a slow peer occupies a bounded amount of buffer
- * memory; the waiting messages only refer to bodies that exist anyway.
+ * <p>Invariant: encoding stops at {@link #MAX_BUFFER_COUNT} unwritten buffers, so a slow peer occupies a bounded amount
+ * of buffer memory. Further messages wait as objects, which only refer to bodies that exist anyway.
  */
 final class OutboundQueue {
     private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int MAX_BUFFER_COUNT = 8;
 
-    /** A buffer with less room than this is written, so that an ordinary document does not make it grow. */
+    /** A buffer with less room than this is complete, so that an ordinary document does not make it grow. */
     private static final int MIN_FREE_BYTES = 4 * 1024;
 
     private final Channel channel;
     private final TransportContext context;
     private final FlushInterval flushInterval;
-    private final Queue<OutboundMessage> messages = new ConcurrentLinkedQueue<>();
+
+    // Guarded by this.
     private final FlushTask immediateFlush = new FlushTask();
     private final FlushTask delayedFlush = new FlushTask();
-    private volatile long lastFlushNanos;
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private final Queue<OutboundMessage> backlog = new ArrayDeque<>();
+    private ByteBuf lastBuffer = Unpooled.EMPTY_BUFFER;
+    private int encodedMessageCount;
+    private boolean closed;
 
     OutboundQueue(Channel channel, TransportContext context, FlushInterval flushInterval) {
         this.channel = channel;
@@ -34,64 +43,106 @@ final class OutboundQueue {
         this.flushInterval = flushInterval;
     }
 
-    void addMessage(OutboundMessage message, boolean urgent) {
-        messages.add(message);
-        if (urgent) {
+    synchronized void addMessage(OutboundMessage message, boolean urgent) {
+        if (closed) {
+            message.onDiscarded();
+            return;
+        }
+        if (backlog.isEmpty() && tryReserveBuffer()) {
+            encodeMessage(message);
+        } else {
+            backlog.add(message);
+        }
+        if (urgent || !backlog.isEmpty()) {
             requestFlush();
-        } else if (!delayedFlush.scheduled.get()) {
-            delayedFlush.scheduleOnce(
-                    flushInterval.getDelayNanos(lastFlushNanos, context.time().getNanos()));
+        } else if (!delayedFlush.scheduled) {
+            delayedFlush.scheduleOnce(flushInterval.getDelayNanos(context.time().getNanos()));
         }
     }
 
-    void requestFlush() {
+    synchronized void requestFlush() {
         immediateFlush.scheduleOnce(0);
     }
 
-    private void flushMessages() {
-        if (messages.isEmpty()) {
-            return;
+    /** Drops what has not been written, and all later messages. */
+    synchronized void close() {
+        closed = true;
+        takeBuffers().forEach(ByteBuf::release);
+        backlog.forEach(OutboundMessage::onDiscarded);
+        backlog.clear();
+    }
+
+    private boolean tryReserveBuffer() {
+        if (lastBuffer.writableBytes() >= MIN_FREE_BYTES) {
+            return true;
         }
-        lastFlushNanos = context.time().getNanos();
+        if (buffers.size() == MAX_BUFFER_COUNT) {
+            return false;
+        }
         try {
-            while (channel.isWritable() && !messages.isEmpty()) {
-                writeBuffer();
-            }
-            channel.flush();
-            context.counters().addCount(PeerCounter.FLUSHES, 1);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            // Frames were lost, so the connection must close for the requests on it to be sent again.
-            channel.pipeline().fireExceptionCaught(e);
-        }
-        while (!channel.isActive() && !messages.isEmpty()) {
-            messages.remove().onDiscarded();
+            lastBuffer = channel.alloc().ioBuffer(BUFFER_BYTES);
+            return buffers.add(lastBuffer);
+        } catch (OutOfMemoryError e) {
+            failConnection(e);
+            return false;
         }
     }
 
-    private void writeBuffer() {
-        ByteBuf output = channel.alloc().ioBuffer(BUFFER_BYTES);
+    private void encodeMessage(OutboundMessage message) {
         try {
-            int messageCount = 0;
-            OutboundMessage message;
-            while (output.writerIndex() <= BUFFER_BYTES - MIN_FREE_BYTES && (message = messages.poll()) != null) {
-                message.writeFrames(output);
-                messageCount++;
-            }
-            flushInterval.recordMessages(messageCount);
-            context.counters().addCount(PeerCounter.BYTES_SENT, output.readableBytes());
-            channel.write(output.retain(), channel.voidPromise());
-        } finally {
-            output.release();
+            message.writeFrames(lastBuffer);
+            encodedMessageCount++;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            failConnection(e);
         }
+    }
+
+    /** Frames were lost, so the connection must close for the requests on it to be sent again. */
+    private void failConnection(Throwable cause) {
+        close();
+        channel.eventLoop().execute(() -> channel.pipeline().fireExceptionCaught(cause));
+    }
+
+    private List<ByteBuf> takeBuffers() {
+        List<ByteBuf> batch = List.copyOf(buffers);
+        buffers.clear();
+        lastBuffer = Unpooled.EMPTY_BUFFER;
+        flushInterval.recordMessages(encodedMessageCount);
+        encodedMessageCount = 0;
+        return batch;
+    }
+
+    /** Returns nothing while the channel is unwritable; the connection requests a flush when that changes. */
+    private synchronized List<ByteBuf> takeBatch(FlushTask task) {
+        task.scheduled = false;
+        if (closed || !channel.isWritable()) {
+            return List.of();
+        }
+        List<ByteBuf> batch = takeBuffers();
+        while (!backlog.isEmpty() && tryReserveBuffer()) {
+            encodeMessage(backlog.remove());
+            requestFlush();
+        }
+        return batch;
+    }
+
+    private void writeBatch(List<ByteBuf> batch) {
+        for (ByteBuf buffer : batch) {
+            context.counters().addCount(PeerCounter.BYTES_SENT, buffer.readableBytes());
+            channel.write(buffer, channel.voidPromise());
+        }
+        channel.flush();
+        context.counters().addCount(PeerCounter.FLUSHES, 1);
     }
 
     private final class FlushTask implements Runnable {
-        private final AtomicBoolean scheduled = new AtomicBoolean();
+        private boolean scheduled;
 
         void scheduleOnce(long delayNanos) {
-            if (scheduled.getAndSet(true)) {
+            if (scheduled) {
                 return;
             }
+            scheduled = true;
             if (delayNanos == 0) {
                 channel.eventLoop().execute(this);
             } else {
@@ -101,8 +152,10 @@ final class OutboundQueue {
 
         @Override
         public void run() {
-            scheduled.set(false);
-            flushMessages();
+            List<ByteBuf> batch = takeBatch(this);
+            if (!batch.isEmpty()) {
+                writeBatch(batch);
+            }
         }
     }
 }

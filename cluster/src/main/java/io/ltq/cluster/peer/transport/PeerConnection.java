@@ -87,7 +87,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
         try {
             super.channelInactive(handlerContext);
         } finally {
-            outbound.requestFlush();
+            outbound.close();
             if (handler != null) {
                 handler.onClose();
             }
