@@ -100,7 +100,7 @@ final class Node implements AutoCloseable {
                 group,
                 time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
-        engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, time, group::next, parsers);
+        engine = new QueryEngine(EngineConfig.DEFAULT, new OverloadCompensator(fetcher, this::getOverloadNanos), time, group::next, parsers);
 
         LOG.info(
                 "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
@@ -188,7 +188,11 @@ final class Node implements AutoCloseable {
                 .andThen(new StaticResources()::addRoutes));
     }
 
-    private NodeLoad getLoad() {
+    private long getOverloadNanos() {
+return admission.getOverloadNanos();
+}
+
+private NodeLoad getLoad() {
         LoadReport report = admission.getLoadReport();
         return new NodeLoad(
                 readiness.isReady(),

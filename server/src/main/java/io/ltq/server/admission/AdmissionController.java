@@ -26,6 +26,7 @@ public final class AdmissionController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
     private static final long PROBE_INTERVAL_MILLIS = 10;
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
+private static final double OVERLOAD_UTILIZATION = 0.85;
 
     /** The right of one query to run here. Its holder calls exactly one of the two methods. */
     public final class Permit {
@@ -61,7 +62,9 @@ public final class AdmissionController implements AutoCloseable {
     private final Map<AdmissionPolicy.Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
-    private long lastSampleNanos = System.nanoTime();
+    private final int coreCount;
+private final AtomicLong overloadNanos = new AtomicLong();
+private long lastSampleNanos = System.nanoTime();
 
     /**
      * Starts sampling.
@@ -76,7 +79,8 @@ public final class AdmissionController implements AutoCloseable {
             Supplier<Map<Member, LoadReport>> peerLoads) {
         this.memoryUtilization = memoryUtilization;
         this.peerLoads = peerLoads;
-        policy = new AdmissionPolicy(eventLoops.size(), targetUtilization);
+        coreCount = eventLoops.size();
+policy = new AdmissionPolicy(coreCount, targetUtilization);
         monitor = new LoadMonitor(eventLoops);
         sampler.scheduleWithFixedDelay(monitor::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
@@ -123,7 +127,12 @@ public final class AdmissionController implements AutoCloseable {
         return new LoadReport((float) monitor.getUtilization(), (float) policy.getPressure());
     }
 
-    public double getLagSeconds() {
+    /** Returns the total time for which queries competed for a saturated CPU, here or on the peers. */
+public long getOverloadNanos() {
+return overloadNanos.get();
+}
+
+public double getLagSeconds() {
         return monitor.getLagSeconds();
     }
 
@@ -155,9 +164,12 @@ public final class AdmissionController implements AutoCloseable {
                     .mapToDouble(LoadReport::utilization)
                     .average()
                     .orElse(0);
-            policy.recordSample(new LoadSample(
-                    intervalSeconds,
-                    Math.max(monitor.getUtilization(), peerUtilization),
+            double utilization = Math.max(monitor.getUtilization(), peerUtilization);
+// Queries that each have a core to themselves are slow on their own account.
+if (utilization > OVERLOAD_UTILIZATION && runningQueries.size() > coreCount) {
+overloadNanos.addAndGet((long) (intervalSeconds * 1e9));
+}
+policy.recordSample(new LoadSample(intervalSeconds, utilization,
                     monitor.getLagSeconds(),
                     memoryUtilization.getAsDouble()));
         } catch (RuntimeException exception) {
