@@ -13,6 +13,7 @@ import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.LoadReport;
+import io.ltq.server.admission.OverloadCompensator;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.Failures;
@@ -100,7 +101,12 @@ final class Node implements AutoCloseable {
                 group,
                 time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
-        engine = new QueryEngine(EngineConfig.DEFAULT, new OverloadCompensator(fetcher, this::getOverloadNanos), time, group::next, parsers);
+        engine = new QueryEngine(
+                EngineConfig.DEFAULT,
+                new OverloadCompensator(fetcher, this::getOverloadNanos),
+                time,
+                group::next,
+                parsers);
 
         LOG.info(
                 "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
@@ -189,10 +195,10 @@ final class Node implements AutoCloseable {
     }
 
     private long getOverloadNanos() {
-return admission.getOverloadNanos();
-}
+        return admission.getOverloadNanos();
+    }
 
-private NodeLoad getLoad() {
+    private NodeLoad getLoad() {
         LoadReport report = admission.getLoadReport();
         return new NodeLoad(
                 readiness.isReady(),

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class AdmissionController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
     private static final long PROBE_INTERVAL_MILLIS = 10;
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
-private static final double OVERLOAD_UTILIZATION = 0.85;
+    private static final double OVERLOAD_UTILIZATION = 0.85;
 
     /** The right of one query to run here. Its holder calls exactly one of the two methods. */
     public final class Permit {
@@ -42,16 +43,13 @@ private static final double OVERLOAD_UTILIZATION = 0.85;
             query.getStopFuture().thenRun(() -> {
                 runningQueries.remove(ticket);
                 recordProgress(ticket, query);
-                policy.releaseTicket(
-                        ticket,
-                        query.getTerminalEvent() instanceof QueryEvent.End end
-                                && end.reasons().getOrDefault(Reason.CANCELLED, 0) == 0);
+                policy.releaseTicket(ticket, isTruncated(query));
             });
         }
 
         /** Returns the permit of a query that did not start. */
         public void releaseUnused() {
-            policy.releaseTicket(ticket, false);
+            policy.releaseTicket(ticket, true);
         }
     }
 
@@ -63,8 +61,8 @@ private static final double OVERLOAD_UTILIZATION = 0.85;
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
     private final int coreCount;
-private final AtomicLong overloadNanos = new AtomicLong();
-private long lastSampleNanos = System.nanoTime();
+    private final AtomicLong overloadNanos = new AtomicLong();
+    private long lastSampleNanos = System.nanoTime();
 
     /**
      * Starts sampling.
@@ -80,11 +78,16 @@ private long lastSampleNanos = System.nanoTime();
         this.memoryUtilization = memoryUtilization;
         this.peerLoads = peerLoads;
         coreCount = eventLoops.size();
-policy = new AdmissionPolicy(coreCount, targetUtilization);
+        policy = new AdmissionPolicy(coreCount, targetUtilization);
         monitor = new LoadMonitor(eventLoops);
         sampler.scheduleWithFixedDelay(monitor::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
                 this::takeSample, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns whether the first queries like {@code request} have started too recently to predict its cost. */
+    public boolean isAwaitingEstimate(QueryRequest request) {
+        return policy.isAwaitingEstimate(QueryTemplate.computeHash(request));
     }
 
     /** Returns a permit, or null if this node has no room. {@code client} is the unit of fairness. */
@@ -128,11 +131,11 @@ policy = new AdmissionPolicy(coreCount, targetUtilization);
     }
 
     /** Returns the total time for which queries competed for a saturated CPU, here or on the peers. */
-public long getOverloadNanos() {
-return overloadNanos.get();
-}
+    public long getOverloadNanos() {
+        return overloadNanos.get();
+    }
 
-public double getLagSeconds() {
+    public double getLagSeconds() {
         return monitor.getLagSeconds();
     }
 
@@ -165,17 +168,23 @@ public double getLagSeconds() {
                     .average()
                     .orElse(0);
             double utilization = Math.max(monitor.getUtilization(), peerUtilization);
-// Queries that each have a core to themselves are slow on their own account.
-if (utilization > OVERLOAD_UTILIZATION && runningQueries.size() > coreCount) {
-overloadNanos.addAndGet((long) (intervalSeconds * 1e9));
-}
-policy.recordSample(new LoadSample(intervalSeconds, utilization,
-                    monitor.getLagSeconds(),
-                    memoryUtilization.getAsDouble()));
+            // Queries that each have a core to themselves are slow on their own account.
+            if (utilization > OVERLOAD_UTILIZATION && runningQueries.size() > coreCount) {
+                overloadNanos.addAndGet((long) (intervalSeconds * 1e9));
+            }
+            policy.recordSample(new LoadSample(
+                    intervalSeconds, utilization, monitor.getLagSeconds(), memoryUtilization.getAsDouble()));
         } catch (RuntimeException exception) {
             // An exception would cancel the periodic task, after which the backlog would never drain.
             LOG.error("Sampling the load failed", exception);
         }
+    }
+
+    private static boolean isTruncated(QueryHandle query) {
+        return !(query.getTerminalEvent() instanceof QueryEvent.End end)
+                || end.reasons().getOrDefault(Reason.CANCELLED, 0)
+                                + end.reasons().getOrDefault(Reason.DEADLINE, 0)
+                        > 0;
     }
 
     private void recordProgress(AdmissionPolicy.Ticket ticket, QueryHandle query) {

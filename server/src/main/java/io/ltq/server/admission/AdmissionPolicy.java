@@ -19,6 +19,15 @@ final class AdmissionPolicy {
     /** The size of the bucket, in seconds of capacity. */
     private static final double BURST_SECONDS = 2.25;
 
+    private static final double MIN_BURST_SHARE = 0.2;
+
+    /** The bucket shrinks as lag approaches this, because a node whose tasks already queue has no room for a burst. */
+    private static final double QUEUEING_LAG_SECONDS = 0.025;
+
+    /** Sustained overload lowers the target by up to this share: latency suffers at a utilization that suits a peak. */
+    private static final double OVERLOAD_HEADROOM = 0.15;
+
+    private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
     private static final double MAX_LAG_SECONDS = 0.3;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
 
@@ -45,10 +54,12 @@ final class AdmissionPolicy {
         private final int maxDocuments;
         private final boolean provisional;
         private final double expectedDocumentCount;
+        private final double admittedAtSeconds;
         private int settledDocumentCount;
         private double charge;
 
-        private Ticket(UserLoad user, QueryTemplate template, int maxDocuments) {
+        private Ticket(UserLoad user, QueryTemplate template, int maxDocuments, double admittedAtSeconds) {
+            this.admittedAtSeconds = admittedAtSeconds;
             this.user = user;
             this.template = template;
             this.maxDocuments = maxDocuments;
@@ -72,6 +83,7 @@ final class AdmissionPolicy {
         }
     }
 
+    private final int coreCount;
     private final double targetUtilization;
     private final CapacityEstimator capacity;
     private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
@@ -79,7 +91,7 @@ final class AdmissionPolicy {
             .executor(Runnable::run)
             .build();
     private final Map<String, UserLoad> users = new HashMap<>();
-    private final BurstAllowance ordinaryBurst = new BurstAllowance(0.2);
+    private final BurstAllowance ordinaryBurst = new BurstAllowance(MIN_BURST_SHARE);
 
     /** Its lower bound keeps a heavy user's limit above {@link #BALANCING_PRESSURE}, so that idle peers are used. */
     private final BurstAllowance heavyUserBurst = new BurstAllowance(0.5);
@@ -88,10 +100,21 @@ final class AdmissionPolicy {
     private double runningCharge;
     private double workSinceSample;
     private double resourcePressure;
+    private double lagSeconds;
+
+    /** A clock that advances only while the CPU is below its target utilization. */
+    private double unsaturatedSeconds;
 
     AdmissionPolicy(int coreCount, double targetUtilization) {
+        this.coreCount = coreCount;
         this.targetUtilization = targetUtilization;
         capacity = new CapacityEstimator(coreCount);
+    }
+
+    /** Returns whether a query must wait until the running instances of its template have shown their size. */
+    synchronized boolean isAwaitingEstimate(int templateHash) {
+        QueryTemplate template = templates.getIfPresent(templateHash);
+        return template != null && template.countUnobservedQueries() >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
     }
 
     /** Returns a ticket, or null if the query must be refused. */
@@ -106,7 +129,9 @@ final class AdmissionPolicy {
     /** Admits a query whatever the load. */
     synchronized Ticket admitQuery(String user, int templateHash, int maxDocuments) {
         QueryTemplate template = templates.get(templateHash, hash -> new QueryTemplate());
-        Ticket ticket = new Ticket(users.computeIfAbsent(user, UserLoad::new), template, maxDocuments);
+        Ticket ticket =
+                new Ticket(users.computeIfAbsent(user, UserLoad::new), template, maxDocuments, unsaturatedSeconds);
+        template.recordStartedQuery();
         ticket.user.queryCount++;
         setCharge(ticket, ticket.predictWork(0));
         workSinceSample += QUERY_OVERHEAD;
@@ -117,15 +142,13 @@ final class AdmissionPolicy {
         workSinceSample += settledDocumentCount - ticket.settledDocumentCount;
         ticket.settledDocumentCount = settledDocumentCount;
         int knownDocumentCount = settledDocumentCount + pendingDocumentCount;
-        ticket.template.recordRunningQuery(knownDocumentCount);
+        ticket.template.recordRunningQuery(knownDocumentCount, unsaturatedSeconds - ticket.admittedAtSeconds);
         setCharge(ticket, ticket.predictWork(knownDocumentCount));
     }
 
-    /** Ends the use of {@code ticket}; {@code representative} is false for a query that stopped early. */
-    synchronized void releaseTicket(Ticket ticket, boolean representative) {
-        if (representative) {
-            ticket.template.recordEndedQuery(ticket.settledDocumentCount);
-        }
+    /** Ends the use of {@code ticket}; {@code truncated} is true for a query that stopped early. */
+    synchronized void releaseTicket(Ticket ticket, boolean truncated) {
+        ticket.template.recordStoppedQuery(ticket.settledDocumentCount, truncated);
         setCharge(ticket, QUERY_OVERHEAD + ticket.settledDocumentCount);
         runningCharge -= ticket.charge;
         ticket.user.charge -= ticket.charge;
@@ -142,7 +165,10 @@ final class AdmissionPolicy {
         workSinceSample = 0;
         ordinaryBurst.forgetDecisions(sample.intervalSeconds());
         heavyUserBurst.forgetDecisions(sample.intervalSeconds());
-        double drained = targetUtilization * capacity.getCapacity() * sample.intervalSeconds();
+        lagSeconds = sample.lagSeconds();
+        unsaturatedSeconds += sample.utilization() < targetUtilization ? sample.intervalSeconds() : 0;
+        double drainShare = targetUtilization * (1 - OVERLOAD_HEADROOM * (1 - ordinaryBurst.getShare()));
+        double drained = drainShare * capacity.getCapacity() * sample.intervalSeconds();
         // The work of ended queries is done, however low the capacity estimate is.
         backlog = Math.max(0, Math.min(backlog - drained, runningCharge));
         resourcePressure =
@@ -151,7 +177,8 @@ final class AdmissionPolicy {
 
     /** Returns the used share of the scarcest limit. It is 0 while no query runs, whatever else loads the machine. */
     synchronized double getPressure() {
-        double bucketSize = BURST_SECONDS * ordinaryBurst.getShare() * capacity.getBurstCapacity();
+        double lagShare = Math.max(MIN_BURST_SHARE, 1 - lagSeconds / QUEUEING_LAG_SECONDS);
+        double bucketSize = BURST_SECONDS * Math.min(lagShare, ordinaryBurst.getShare()) * capacity.getBurstCapacity();
         return isIdle() ? 0 : Math.max(resourcePressure, backlog / bucketSize);
     }
 

@@ -3,6 +3,7 @@ package io.ltq.server.admission;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,13 @@ final class LoadMonitor {
     /** An idle event loop wakes up much faster than this. */
     private static final long DELAYED_PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /**
+     * Interrupts, tunnels and steal time grow with the node's work but are not charged to its process. Machine load
+     * beyond this multiple of the process's own is taken to be unrelated.
+     */
+    private static final double MAX_MACHINE_TO_PROCESS_RATIO = 2;
+
+    private final MachineCpu machineCpu = new MachineCpu(Path.of("/proc/stat"));
     private final OperatingSystemMXBean operatingSystem =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
@@ -60,7 +68,9 @@ final class LoadMonitor {
         long cpuNanos = readCpuNanos();
         double usedCoreCount = (cpuNanos - lastCpuNanos) / NANOS_PER_SECOND / intervalSeconds;
         lastCpuNanos = cpuNanos;
-        cpuUtilization += gain * (usedCoreCount / eventLoops.size() - cpuUtilization);
+        double processShare = usedCoreCount / eventLoops.size();
+        double machineShare = Math.min(machineCpu.sampleUtilization(), MAX_MACHINE_TO_PROCESS_RATIO * processShare);
+        cpuUtilization += gain * (Math.max(processShare, machineShare) - cpuUtilization);
         double completedCount = (double) probeCount.getAndSet(0);
         if (completedCount > 0) {
             delayedProbeShare += gain * (delayedProbeCount.getAndSet(0) / completedCount - delayedProbeShare);

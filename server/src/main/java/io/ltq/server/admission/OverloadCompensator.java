@@ -5,6 +5,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import java.util.function.LongSupplier;
+
 /**
  * Extends the deadlines of queries by the time for which the node was overloaded. Admission can only predict: a cold
  * JVM, a takeover or a competing process may leave less CPU than it expected, which must cost time and not documents.
@@ -34,7 +35,8 @@ public record OverloadCompensator(DocumentFetcher delegate, LongSupplier overloa
 
             @Override
             public long getFaultDelayNanos() {
-                return session.getFaultDelayNanos() + Math.min(maxExtensionNanos, overloadNanos.getAsLong() - initialOverloadNanos);
+                return session.getFaultDelayNanos()
+                        + Math.min(maxExtensionNanos, overloadNanos.getAsLong() - initialOverloadNanos);
             }
 
             @Override

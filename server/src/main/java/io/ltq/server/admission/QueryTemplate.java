@@ -9,16 +9,22 @@ import java.util.Objects;
  * templates many times, so earlier instances predict the cost of the next. Guarded by the policy's lock.
  */
 final class QueryTemplate {
-    /** Low enough that hundreds of small queries are admitted before the first of them has ended. */
     private static final int INITIAL_DOCUMENT_COUNT = 200;
 
-    /** Keeps one hub among the first instances from setting the expectation for all the others. */
-    private static final int MAX_PROVISIONAL_DOCUMENT_COUNT = 10_000;
+    /** A running query that has discovered this many documents is expected to reach {@link #LARGE_DOCUMENT_COUNT}. */
+    private static final int FAN_OUT_DOCUMENT_COUNT = 500;
+
+    private static final int LARGE_DOCUMENT_COUNT = 10_000;
+
+    /** A query that has not fanned out in this time, with CPU to spare, is small and waits for a slow pod. */
+    private static final double OBSERVATION_SECONDS = 2;
 
     private static final int AVERAGED_QUERY_COUNT = 16;
 
     private double expectedDocumentCount = INITIAL_DOCUMENT_COUNT;
     private int endedQueryCount;
+    private int runningQueryCount;
+    private boolean sizeObserved;
 
     /** Hashes the template of {@code request} without parsing it. A collision only merges two estimates. */
     static int computeHash(QueryRequest request) {
@@ -48,19 +54,35 @@ final class QueryTemplate {
         return expectedDocumentCount;
     }
 
-    /** Returns whether no instance has ended yet, so that the expectation follows the largest running one. */
+    /** Returns whether no instance has ended yet, so that the expectation is only a size class. */
     boolean isProvisional() {
         return endedQueryCount == 0;
     }
 
-    void recordRunningQuery(int documentCount) {
-        if (isProvisional()) {
-            expectedDocumentCount =
-                    Math.max(expectedDocumentCount, Math.min(documentCount, MAX_PROVISIONAL_DOCUMENT_COUNT));
+    /** Returns the number of running instances while nothing shows yet whether they are large, and 0 afterwards. */
+    int countUnobservedQueries() {
+        return sizeObserved ? 0 : runningQueryCount;
+    }
+
+    void recordStartedQuery() {
+        runningQueryCount++;
+    }
+
+    void recordRunningQuery(int documentCount, double unsaturatedSeconds) {
+        boolean fannedOut = documentCount >= FAN_OUT_DOCUMENT_COUNT;
+        sizeObserved |= fannedOut || unsaturatedSeconds >= OBSERVATION_SECONDS;
+        if (fannedOut && isProvisional()) {
+            expectedDocumentCount = LARGE_DOCUMENT_COUNT;
         }
     }
 
-    void recordEndedQuery(int documentCount) {
+    /** The {@code documentCount} of a query that was {@code truncated} is only a lower bound. */
+    void recordStoppedQuery(int documentCount, boolean truncated) {
+        runningQueryCount--;
+        if (truncated && documentCount < expectedDocumentCount) {
+            return;
+        }
+        sizeObserved = true;
         endedQueryCount = Math.min(endedQueryCount + 1, AVERAGED_QUERY_COUNT);
         expectedDocumentCount += (documentCount - expectedDocumentCount) / endedQueryCount;
     }

@@ -157,18 +157,23 @@ public final class ApiCall {
         return Future.succeededFuture()
                 .compose(unused -> attempt.get().mapEmpty())
                 .recover(failure -> {
-                    // The node that forwarded a call retries it, because the query may have moved by then.
-                    if (!Failures.hasCode(failure, ErrorCode.UNAVAILABLE)
-                            || isForwarded()
-                            || !isUnanswered()
-                            || System.nanoTime() - receivedAtNanos > timeout.toNanos()) {
+                    if (!Failures.hasCode(failure, ErrorCode.UNAVAILABLE) || !mayRetry(timeout)) {
                         return Future.failedFuture(failure);
                     }
-                    return context.owner()
-                            .timer(RETRY_INTERVAL_MILLIS)
+                    return awaitRetryInterval()
                             .compose(unused ->
                                     retryWhileUnavailable(timeout, attempt).mapEmpty());
                 });
+    }
+
+    /** Returns whether the client still waits and the request arrived less than {@code timeout} ago. */
+    public boolean mayRetry(Duration timeout) {
+        // The node that forwarded a call retries it, because the query may have moved by then.
+        return !isForwarded() && isUnanswered() && System.nanoTime() - receivedAtNanos < timeout.toNanos();
+    }
+
+    public Future<Void> awaitRetryInterval() {
+        return context.owner().timer(RETRY_INTERVAL_MILLIS);
     }
 
     private Future<Void> receiveBody() {

@@ -22,6 +22,9 @@ public final class QuerySubmitter {
     /** Covers a late lease renewal or the replacement of a ledger. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A burst of a new kind of query waits for a cost estimate: it may be far too large to accept, or tiny. */
+    private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(4);
+
     private final Readiness readiness;
     private final AdmissionController admission;
     private final QueryLauncher launcher;
@@ -62,8 +65,12 @@ public final class QuerySubmitter {
 
     private Future<QueryHandle> startQuery(ApiCall call, Identity identity, QueryRequest request) {
         readiness.requireReady();
+        boolean awaitingEstimate = admission.isAwaitingEstimate(request);
+        if (awaitingEstimate && call.mayRetry(ESTIMATE_TIMEOUT)) {
+            return call.awaitRetryInterval().compose(unused -> startQuery(call, identity, request));
+        }
         String client = Objects.requireNonNullElseGet(identity.user(), call::getClientAddress);
-        AdmissionController.Permit permit = admission.tryAdmitQuery(client, request);
+        AdmissionController.Permit permit = awaitingEstimate ? null : admission.tryAdmitQuery(client, request);
         if (permit == null) {
             throw new LtqException(
                     ErrorCode.BUSY, "the cluster has no capacity for another query of this user now; retry later");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.QueryRequest;
 import io.ltq.server.admission.SimulatedCluster.Client;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class AdmissionPolicyTest {
         SimulatedCluster cluster = new SimulatedCluster(3, microsPerDocument);
         Client client = new Client(null, load);
         cluster.runClients(300, client);
-        assertThat(client.getAcceptedLoad()).isBetween(0.85, 0.95);
+        assertThat(client.getAcceptedLoad()).isBetween(0.75, 0.85);
     }
 
     @Test
@@ -84,6 +85,28 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("bob")).isNull();
         policy.releaseTicket(ticket, true);
         assertThat(tryAdmitQuery("bob")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600,1,false", "3,25,true"})
+    void defersABurstOfANewTemplateUntilItsSizeShows(int pendingCount, int sampleCount, boolean expectedAllAdmitted) {
+        List<AdmissionPolicy.Ticket> tickets = IntStream.range(0, 4)
+                .mapToObj(index -> tryAdmitQuery("first-" + index))
+                .toList();
+        assertThat(policy.isAwaitingEstimate(0)).isTrue();
+        IntStream.range(0, sampleCount).forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0)));
+        policy.recordProgress(tickets.get(0), 1, pendingCount);
+        assertThat(policy.isAwaitingEstimate(0)).isFalse();
+        assertThat(IntStream.range(0, 200).allMatch(index -> tryAdmitQuery("later-" + index) != null))
+                .isEqualTo(expectedAllAdmitted);
+    }
+
+    @Test
+    void doesNotLowerAnEstimateForATruncatedQuery() {
+        QueryTemplate template = new QueryTemplate();
+        template.recordStoppedQuery(9_000, false);
+        template.recordStoppedQuery(100, true);
+        assertThat(template.getExpectedDocumentCount()).isEqualTo(9_000);
     }
 
     @Test
