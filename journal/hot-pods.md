@@ -42,6 +42,6 @@ the public profile.
 
 ## Cache admission
 Most documents are read once, and a cached body is copied by every young collection until it is promoted. Above 3,000
-documents/s per event loop, a response is stored only if its URL was answered before within the response's lifetime, as
+documents/s per event loop, a small response is stored only if it is anonymous and its URL was answered within its lifetime, as
 recorded in a table of hashes. Below that rate all are stored, so a small deployment caches from the first read. The
 gain of this rule alone has not been measured.

@@ -2,7 +2,7 @@
 
 ## Problem
 A node sends 60,000-120,000 requests/s on four event loops that also run queries. The aim was 6 µs of CPU per request
-over HTTP/2. It is missed: the best figure below is 14 µs.
+over HTTP/2. It is missed: the best figure below is 11.5-13.3 µs.
 
 ## Method
 `FetchBenchmark` against `BenchmarkServer` (both in the fetch module's tests), each pinned to four cores of a 32-core
@@ -60,3 +60,15 @@ connect time (at least 50 ms) shortened cold bursts, one run each:
 | JDK `HttpServer`, default backlog | 9,000 | 7.9 s | 5.6 s |
 | Python `ThreadingHTTPServer`, HTTP/1.1 | 1,500 | 5.5 s | 3.3 s |
 | the same, HTTP/1.0 | 1,500 | 18.9 s, one failure | 8.4 s |
+
+## After the first profile on separate machines
+There the fetch module took 19% of a node's CPU, of which cache lookups and stores were 2.4 points, and the network
+charged per wake-up rather than per packet. Changes:
+
+- Ticks fall on multiples of 10 ms (5 ms at medium load) of the monotonic clock, so all loops send in one burst, and a
+  busy loop takes new requests only then. Urgent requests bypass both waits.
+- The cache is consulted only for URLs in the history, and a busy loop no longer stores small credentialed responses.
+- The limiter uses a plain array, pods are dropped up to a second earlier, and the last RDF content type is remembered.
+
+Together, at 120,000/s with a 10 ms interval on both sides: 13.8-14.2 µs before, 11.5-13.3 µs after. They were not
+measured singly, and the benchmark has no cacheable responses, so it does not show the change of admission.

@@ -27,3 +27,8 @@ version limited the gap between any two readings, and so still timed pods while 
 its sockets. The clock never runs faster than real time, so permits stay safe.
 The first version was checked with a real process too: stopped by SIGSTOP for
 5 s with four requests open and a fetch timeout of 3 s, it read all four afterwards.
+
+That clock is wrong for one thing: how old the evidence against a pod is. A cluster run with a paused node listed three
+documents of working pods as `pod_unavailable`. One way to get there reproduced on the simulated clock: requests sent
+before the pause time out after it and mark a pod that has long recovered. The mark now also expires in real time,
+counted from the send.

@@ -37,7 +37,7 @@ final class LoadShedder {
 
     /** Reviews a queue that waits for the pod, not for authority. */
     void reviewQueue(Pod pod, FairQueue queue, long nowNanos) {
-        if (nowNanos < pod.unavailableUntilNanos) {
+        if (nowNanos < pod.unavailableUntilNanos && scheduler.clock.getMonotonicNanos() - pod.evidenceExpiryNanos < 0) {
             for (PodRequest request : queue.listRequests()) {
                 skipWaiters(
                         request,

@@ -52,6 +52,8 @@ final class Pod {
     long unavailableUntilNanos;
 
     long silenceNanos;
+    /** The same bound on the monotonic clock, which ends the skipping early if this process stalls. */
+    long evidenceExpiryNanos;
 
     long nextSheddingNanos;
     /** Grows with each review of the queue that sheds, and shrinks with each that does not. */

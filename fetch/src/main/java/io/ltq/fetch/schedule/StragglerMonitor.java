@@ -86,6 +86,7 @@ final class StragglerMonitor {
                 && ++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
             pod.silenceNanos = nowNanos - exchange.startNanos;
             pod.unavailableUntilNanos = nowNanos + UNAVAILABLE_NANOS;
+            pod.evidenceExpiryNanos = exchange.request.sentAtNanos + pod.silenceNanos + UNAVAILABLE_NANOS;
         }
     }
 }

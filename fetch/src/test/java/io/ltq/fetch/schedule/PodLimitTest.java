@@ -188,6 +188,16 @@ class PodLimitTest {
     }
 
     @Test
+    void doesNotSkipPodOnEvidenceFromBeforeOwnStall() {
+        pods.responder = arrival -> Reply.of(200, arrival.timeMs() < 1000 ? SimulatedPods.NEVER : 50);
+        pods.requestDocuments("alice", "/pod/", 10);
+        pods.runFor(2000);
+        pods.nowMs += 10_000;
+
+        assertThat(pods.fetchDocument("bob", "/pod/doc").isRead()).isTrue();
+    }
+
+    @Test
     void doesNotLetShortTimeoutsMakePodUnavailableToOthers() {
         pods.fetchTimeoutMs = 1;
         pods.requestDocuments("mallory", "/pod/m", 10);
