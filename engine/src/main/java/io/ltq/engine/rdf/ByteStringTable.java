@@ -24,6 +24,7 @@ public final class ByteStringTable {
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
     private static final long HASH_KEY = ThreadLocalRandom.current().nextLong();
 
+    private final Prefetcher prefetcher = new Prefetcher();
     private long[] slots = new long[64];
     /** Chunk index, offset and length of each id. */
     private int[] entries = new int[32 * FIELDS_PER_ENTRY];
@@ -36,7 +37,11 @@ public final class ByteStringTable {
 
     /** Returns the id of the given bytes, adding a copy of them if they are new. */
     public int internBytes(byte[] bytes, int offset, int length) {
-        int hash = hashBytes(bytes, offset, length);
+        return internBytes(hashBytes(bytes, offset, length), bytes, offset, length);
+    }
+
+    /** Interns bytes whose {@link #hashBytes} is {@code hash}. */
+    int internBytes(int hash, byte[] bytes, int offset, int length) {
         int slotIndex = findSlot(hash, bytes, offset, length);
         int id = (int) slots[slotIndex];
         if (id == ABSENT) {
@@ -74,6 +79,24 @@ public final class ByteStringTable {
 
     public long getRetainedBytes() {
         return totalChunkBytes + (long) slots.length * Long.BYTES + (long) entries.length * Integer.BYTES;
+    }
+
+    /** Prefetches the first slot of each of the first {@code count} hashes, and the string in it if the hash matches. */
+    void prefetchEntries(int[] hashes, int count) {
+        int mask = slots.length - 1;
+        for (int index = 0; index < count; index++) {
+            prefetcher.consumeValue((int) slots[hashes[index] & mask]);
+        }
+        for (int index = 0; index < count; index++) {
+            long slot = slots[hashes[index] & mask];
+            if ((int) (slot >>> 32) == hashes[index]) {
+                prefetchString((int) slot);
+            }
+        }
+    }
+
+    void prefetchString(int id) {
+        prefetcher.prefetchRange(getArray(id), getOffset(id), getLength(id));
     }
 
     private int findSlot(int hash, byte[] bytes, int offset, int length) {
@@ -132,7 +155,7 @@ public final class ByteStringTable {
     }
 
     /** Folds 16 bytes per multiplication; the last block overlaps the one before it. */
-    private static int hashBytes(byte[] bytes, int offset, int length) {
+    static int hashBytes(byte[] bytes, int offset, int length) {
         int end = offset + length;
         long state = HASH_SEED;
         long first = 0;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses bodies into the term ids of one dictionary. Reused for all of a query's documents, on the query's thread. */
 public final class DocumentParser {
+    private final TermBatch terms;
     private final TripleCollector collector;
     private final TurtleParser turtleParser;
 
@@ -19,7 +20,8 @@ public final class DocumentParser {
     private Charset charset = UTF_8;
 
     public DocumentParser(TermDictionary dictionary, PredicateFilter filter) {
-        collector = new TripleCollector(dictionary, filter);
+        terms = new TermBatch(dictionary);
+        collector = new TripleCollector(dictionary, filter, terms);
         turtleParser = new TurtleParser(collector);
     }
 
@@ -29,6 +31,22 @@ public final class DocumentParser {
      * {@link ParseResult.Parsed}, {@code triples} is left as it was.
      */
     public ParseResult parseDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
+        int initialSize = triples.size();
+        ParseResult result = scanDocument(document, contexts, triples);
+        terms.resolvePlaceholders(triples, initialSize);
+        return result;
+    }
+
+    /** Replaces the placeholders that the preceding calls of {@link #scanDocument} appended to {@code triples}. */
+    public void resolveTerms(IntArrayList triples) {
+        terms.resolvePlaceholders(triples, 0);
+    }
+
+    /**
+     * Works like {@link #parseDocument}, but appends placeholders for ids until {@link #resolveTerms}, which is faster
+     * for several documents at once. All scans until then must append to the same list.
+     */
+    public ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
         int initialSize = triples.size();
         try {
             RdfSyntax documentSyntax = selectSyntax(document.contentType());

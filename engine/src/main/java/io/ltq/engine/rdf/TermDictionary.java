@@ -84,6 +84,15 @@ public final class TermDictionary {
         return table.getRetainedBytes();
     }
 
+    /** Loads the encoding of {@code term} into the processor's cache. */
+    public void prefetchTerm(int term) {
+        table.prefetchString(term);
+    }
+
+    ByteStringTable getTable() {
+        return table;
+    }
+
     private boolean hasMarker(int term, byte marker) {
         return getLength(term) > 0 && getArray(term)[getOffset(term)] == marker;
     }

@@ -22,6 +22,7 @@ final class TripleCollector {
 
     private final TermDictionary dictionary;
     private final PredicateFilter filter;
+    private final TermBatch terms;
 
     private IntArrayList triples = new IntArrayList();
     private String url = "";
@@ -30,9 +31,10 @@ final class TripleCollector {
     private long expandedBytes;
     private long expansionLimitBytes;
 
-    TripleCollector(TermDictionary dictionary, PredicateFilter filter) {
+    TripleCollector(TermDictionary dictionary, PredicateFilter filter, TermBatch terms) {
         this.dictionary = dictionary;
         this.filter = filter;
+        this.terms = terms;
     }
 
     void startDocument(SourceDocument document, IntArrayList output) {
@@ -67,8 +69,9 @@ final class TripleCollector {
         return filter.findPredicate(dictionary, bytes, offset, length);
     }
 
+    /** Returns a placeholder for the id of the encoded term; see {@link TermBatch}. */
     int internTerm(byte[] bytes, int offset, int length) {
-        return dictionary.internEncoded(bytes, offset, length);
+        return terms.addTerm(bytes, offset, length);
     }
 
     void countExpandedBytes(int length) {

@@ -13,6 +13,7 @@ import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import io.ltq.engine.traversal.graph.TripleQueue;
 import io.ltq.engine.traversal.loading.DocumentLoader;
+import io.ltq.engine.traversal.loading.LoadListener;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import io.ltq.engine.traversal.loading.TripleProjection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -73,7 +74,7 @@ public final class Traversal {
         Set<TripleSelector> selectors = new LinkedHashSet<>(evaluator.getSelectors());
         selectors.addAll(extractor.getSelectors());
         TripleProjection projection = new TripleProjection(dictionary, selectors);
-        loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, this::closeRequest);
+        loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, new RequestCloser());
     }
 
     /** Returns whether {@link #runSteps} has anything to do. Requests are sent only by {@link #sendRequests}. */
@@ -203,12 +204,6 @@ public final class Traversal {
         }
     }
 
-    private void closeRequest(int documentIndex, DocumentOutcome outcome, int[] triples) {
-        Document document = documents.getDocument(documentIndex);
-        frontier.closeRequest(document, outcome.kind());
-        settleDocument(document, outcome, triples);
-    }
-
     private void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
         documents.settleDocument(document, outcome, triples);
         extractor.onDocumentSettled(document);
@@ -221,5 +216,19 @@ public final class Traversal {
     private void evaluateTriple(Document document, int offset) {
         int[] triples = document.getTriples();
         evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
+    }
+
+    private final class RequestCloser implements LoadListener {
+        @Override
+        public void prefetchDocument(int documentIndex) {
+            documents.prefetchDocument(documentIndex);
+        }
+
+        @Override
+        public void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples) {
+            Document document = documents.getDocument(documentIndex);
+            frontier.closeRequest(document, outcome.kind());
+            settleDocument(document, outcome, triples);
+        }
     }
 }

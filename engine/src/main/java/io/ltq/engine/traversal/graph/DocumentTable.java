@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Outcome;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -32,6 +33,7 @@ public final class DocumentTable {
     private final List<Document> documents = new ArrayList<>();
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
+    private final Prefetcher prefetcher = new Prefetcher();
     private Document[] documentsByUrlTerm = new Document[0];
     private long contentBytes;
 
@@ -87,6 +89,12 @@ public final class DocumentTable {
 
     public Document getDocument(int index) {
         return documents.get(index);
+    }
+
+    /** Loads the document at {@code index} into the processor's cache. */
+    public void prefetchDocument(int index) {
+        Document document = documents.get(index);
+        prefetcher.consumeValue(document.getUrlTerm() + document.triples.length);
     }
 
     public int getSize() {

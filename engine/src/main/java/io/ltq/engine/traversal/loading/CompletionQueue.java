@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Hands the results of other threads to the query's thread: many producers, one consumer. */
+/** Hands continuations from other threads to the query's thread: many producers, one consumer. */
 final class CompletionQueue implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     /** Null once closed. */

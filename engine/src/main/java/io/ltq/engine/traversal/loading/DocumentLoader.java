@@ -5,10 +5,9 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.DocumentIndexCache;
-import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.IndexedDocument;
-import io.ltq.engine.rdf.JsonLdContexts;
 import io.ltq.engine.rdf.ParseResult;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
@@ -16,7 +15,6 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +27,8 @@ public final class DocumentLoader {
     private static final int STEPS_PER_RESULT = 8;
 
     private static final int PARSED_BYTES_PER_STEP = 32;
+    private static final int MAX_BATCH_RESULTS = 32;
+    private static final int MAX_BATCH_BYTES = 64 * 1024;
     private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
 
     /** A body that waits for its index or a context; {@code chargedBytes} of it count toward the query's memory. */
@@ -41,13 +41,13 @@ public final class DocumentLoader {
     private final LoadListener listener;
     private final CompletionQueue completions;
     private final FetchSession session;
-    private final DocumentParser parser;
+    private final ResultQueue results;
+    private final BatchParser parser;
     private final ContextLoader contexts;
     private final IndexedDocumentReader indexReader;
-    private final IntArrayList parsedTriples = new IntArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
     private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
     private String lastInlineContentType = "";
-    private long parsedBytes;
     private long unindexedBytes;
 
     /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, whenever {@link #hasWork} becomes true. */
@@ -61,13 +61,11 @@ public final class DocumentLoader {
         dictionary = projection.getDictionary();
         indexCache = resources.indexCache();
         user = context.user();
-        parser = projection.createParser();
+        parser = new BatchParser(projection.createParser(), listener);
+        results = new ResultQueue(wakeUpAction);
         completions = new CompletionQueue(wakeUpAction);
         indexReader = new IndexedDocumentReader(projection, resources, completions, listener);
-        session = resources
-                .fetcher()
-                .openSession(
-                        context, (requestId, result) -> completions.execute(() -> acceptResult(requestId, result)));
+        session = resources.fetcher().openSession(context, results);
         contexts = new ContextLoader(session);
     }
 
@@ -87,17 +85,16 @@ public final class DocumentLoader {
     }
 
     public boolean hasWork() {
-        return completions.hasTask() || indexReader.hasWork();
+        return results.hasResults() || completions.hasTask() || indexReader.hasWork();
     }
 
-    /** Handles one response or part of a large document, and returns its cost in steps. Requires {@link #hasWork}. */
+    /** Handles some responses or part of a large document, and returns the cost in steps. Requires {@link #hasWork}. */
     public int runTask() {
-        if (!completions.hasTask()) {
-            return STEPS_PER_RESULT + indexReader.copyTriples();
+        if (completions.hasTask()) {
+            completions.runTask();
+            return STEPS_PER_RESULT;
         }
-        long previousParsedBytes = parsedBytes;
-        completions.runTask();
-        return STEPS_PER_RESULT + (int) (parsedBytes - previousParsedBytes) / PARSED_BYTES_PER_STEP;
+        return results.hasResults() ? acceptResults() : STEPS_PER_RESULT + indexReader.copyTriples();
     }
 
     /** Returns the time by which the engine itself, through a fault or its memory limit, has delayed the query. */
@@ -111,6 +108,7 @@ public final class DocumentLoader {
 
     /** Withdraws the open requests. The listener receives nothing more. */
     public void stopLoading() {
+        results.close();
         completions.close();
         indexReader.discardCopies();
         session.close();
@@ -119,6 +117,39 @@ public final class DocumentLoader {
     /** Lets another query expand a large document. Call it when this query's memory is released. */
     public void releasePermit() {
         indexReader.releasePermit();
+    }
+
+    private int acceptResults() {
+        int maxCount = Math.min(results.acquireResults(), MAX_BATCH_RESULTS);
+        prefetchResults(maxCount);
+        int count = 0;
+        for (; count < maxCount && parser.getByteCount() < MAX_BATCH_BYTES; count++) {
+            acceptResult(results.peekRequestId(0), results.removeResult());
+        }
+        int stepCount = count * STEPS_PER_RESULT + parser.getByteCount() / PARSED_BYTES_PER_STEP;
+        parser.finishBatch();
+        return stepCount;
+    }
+
+    /** Overlaps the cache misses of {@code count} results. The shorter a loop, the more of them are in flight. */
+    private void prefetchResults(int count) {
+        for (int index = 0; index < count; index++) {
+            int requestId = results.peekRequestId(index);
+            if (requestId >= 0) {
+                listener.prefetchDocument(requestId);
+                dictionary.prefetchTerm(urlTermsByDocumentIndex[requestId]);
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            if (results.peekResult(index) instanceof FetchResult.Fetched fetched) {
+                prefetcher.consumeValue(fetched.body().length + fetched.sha256().length);
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            if (results.peekResult(index) instanceof FetchResult.Fetched fetched) {
+                prefetcher.prefetchRange(fetched.body(), 0, fetched.body().length);
+            }
+        }
     }
 
     private void acceptResult(int requestId, FetchResult result) {
@@ -140,15 +171,8 @@ public final class DocumentLoader {
             int chargedBytes = unindexedBytes == 0 ? IndexedDocument.MIN_BODY_BYTES : source.body().length;
             unindexedBytes += chargedBytes;
             indexDocument(new IndexRequest(documentIndex, source, outcome, chargedBytes), 0);
-            return;
-        }
-        parsedBytes += source.body().length;
-        parsedTriples.clear();
-        ParseResult result = parser.parseDocument(source, JsonLdContexts.EMPTY, parsedTriples);
-        if (result instanceof ParseResult.Parsed) {
-            listener.onDocumentLoaded(documentIndex, outcome, parsedTriples.toIntArray());
         } else {
-            listener.onDocumentFailed(documentIndex, result);
+            parser.addDocument(documentIndex, source, outcome);
         }
     }
 

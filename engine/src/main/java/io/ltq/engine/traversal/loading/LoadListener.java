@@ -6,8 +6,10 @@ import io.ltq.engine.traversal.graph.DocumentOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Receives the outcome of each requested document, on the query's thread. */
-@FunctionalInterface
 public interface LoadListener {
+    /** Announces an imminent outcome, so that the listener can prefetch its state of that document. */
+    void prefetchDocument(int documentIndex);
+
     void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples);
 
     default void onDocumentFailed(int documentIndex, ParseResult result) {
