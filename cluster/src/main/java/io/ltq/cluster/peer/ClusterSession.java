@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
     /** The first requests are the sequential hops from the seed, on which the time to the first row depends. */
-    private static final int URGENT_REQUEST_COUNT = 64;
+    private static final int URGENT_REQUEST_COUNT = 32;
 
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
@@ -111,7 +111,7 @@ final class ClusterSession implements FetchSession {
     synchronized void requestLocally(OpenRequest request) {
         if (!closed) {
             localRequests.put(request.requestId(), request);
-            localSession.requestDocument(request.requestId(), request.url());
+            LocalFetcher.requestDocument(localSession, request.requestId(), request.url(), request.urgent());
         }
     }
 

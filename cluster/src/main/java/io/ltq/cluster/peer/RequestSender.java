@@ -136,16 +136,17 @@ final class RequestSender {
 
     private void writeRequest(ByteBuf output, OpenRequest request) {
         ClusterSession session = request.session();
-        if (!announcedSessionIds.contains(session.getId())) {
-            if (!session.addSender(this)) {
-                return;
-            }
-            writeOpenSession(output, session);
+        boolean announced = announcedSessionIds.contains(session.getId());
+        if (!announced && !session.addSender(this)) {
+            return;
         }
         int slot = openRequests.addRequest(request, lastTickNanos);
         if (slot == RequestTable.FULL) {
             backlog.add(request);
             return;
+        }
+        if (!announced) {
+            writeOpenSession(output, session);
         }
         int startIndex = Frames.beginFrame(output, Frames.REQUEST);
         output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(slot, request.urgent()));

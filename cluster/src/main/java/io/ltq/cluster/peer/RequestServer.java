@@ -50,7 +50,9 @@ final class RequestServer {
 
     void readRequest(ByteBuf input) {
         ServedSession session = sessions.get(input.readLong());
-        session.localSession.requestDocument(input.readInt(), Frames.readString(input));
+        int requestNumber = input.readInt();
+        LocalFetcher.requestDocument(
+                session.localSession, requestNumber, Frames.readString(input), FetchCodec.isUrgent(requestNumber));
         if (session.unflushedRequestCount++ == 0) {
             unflushedSessions.add(session);
         }
