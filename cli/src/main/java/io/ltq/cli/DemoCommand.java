@@ -14,6 +14,7 @@ import io.ltq.cli.output.EventPrinter;
 import io.ltq.cli.output.TablePrinter;
 import io.ltq.cli.output.Terminal;
 import io.ltq.simulator.Simulator;
+import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
@@ -41,7 +42,7 @@ import picocli.CommandLine.Option;
         description =
                 "Start simulated pods and a 3-node cluster, stream a homepage and verify it against its manifest.")
 final class DemoCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 3;
+    private static final int CLUSTER_SIZE = 3;
     private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
     /** One query ends before the optimizing compiler pays off, and on two cores it would compete with three of them. */
@@ -66,9 +67,9 @@ final class DemoCommand implements Callable<Integer> {
                     Locale.ROOT,
                     "Serving %,d simulated pods. Starting %d nodes...%n",
                     simulator.getWorld().getSettings().podCount(),
-                    NODE_COUNT);
+                    CLUSTER_SIZE);
             ClusterLayout layout = new ClusterLayout(
-                    directory, NODE_COUNT, 1, basePort == null ? ClusterLayout.findFreeBasePort(NODE_COUNT) : basePort);
+                    directory, CLUSTER_SIZE, 1, basePort == null ? ClusterLayout.findFreeBasePort(CLUSTER_SIZE) : basePort);
             LocalCluster cluster = new LocalCluster(
                     layout, NODE_JVM_OPTIONS, simulator.getEngineSettings().toArguments());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -87,6 +88,8 @@ final class DemoCommand implements Callable<Integer> {
                     LtqClient.newBuilder(servers).setTokenSupplier(() -> token).build(),
                     homepage);
             if (serve) {
+// Pods fail at random, and without the user's own there would be no homepage to show.
+simulator.setPodHealth(homepage.viewer(), PodHealth.WORKING);
                 printAccessInstructions(directory, servers.get(0), homepage, token);
                 cluster.awaitExit();
             }
