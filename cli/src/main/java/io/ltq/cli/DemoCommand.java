@@ -69,7 +69,10 @@ final class DemoCommand implements Callable<Integer> {
                     simulator.getWorld().getSettings().podCount(),
                     CLUSTER_SIZE);
             ClusterLayout layout = new ClusterLayout(
-                    directory, CLUSTER_SIZE, 1, basePort == null ? ClusterLayout.findFreeBasePort(CLUSTER_SIZE) : basePort);
+                    directory,
+                    CLUSTER_SIZE,
+                    1,
+                    basePort == null ? ClusterLayout.findFreeBasePort(CLUSTER_SIZE) : basePort);
             LocalCluster cluster = new LocalCluster(
                     layout, NODE_JVM_OPTIONS, simulator.getEngineSettings().toArguments());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -88,8 +91,8 @@ final class DemoCommand implements Callable<Integer> {
                     LtqClient.newBuilder(servers).setTokenSupplier(() -> token).build(),
                     homepage);
             if (serve) {
-// Pods fail at random, and without the user's own there would be no homepage to show.
-simulator.setPodHealth(homepage.viewer(), PodHealth.WORKING);
+                // Pods fail at random, and without the user's own there would be no homepage to show.
+                simulator.setPodHealth(homepage.viewer(), PodHealth.WORKING);
                 printAccessInstructions(directory, servers.get(0), homepage, token);
                 cluster.awaitExit();
             }

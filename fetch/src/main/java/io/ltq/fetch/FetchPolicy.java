@@ -10,10 +10,30 @@ import java.util.List;
  * @param bearerOrigins the only origins to which a bearer token may be sent
  * @param http2Origins plain HTTP origins that speak HTTP/2 with prior knowledge
  * @param allowedOriginsOnly whether every origin outside {@code allowedOrigins} is blocked, before any DNS lookup
+ * @param shardsPerOrigin if not 0, the pods of each origin that a pod pattern names have at most this many owners. A
+ *     node then talks to few origins and sends far fewer packets. It is off by default because it balances nodes only
+ *     if the named origins are about equally busy; turn it on for such origins from about 20 nodes. See
+ *     journal/origin-affinity.md
  */
 public record FetchPolicy(
         List<String> podPatterns,
         List<String> allowedOrigins,
         List<String> bearerOrigins,
         List<String> http2Origins,
-        boolean allowedOriginsOnly) {}
+        boolean allowedOriginsOnly,
+        int shardsPerOrigin) {
+    /** Creates a policy under which all nodes share every origin's pods. */
+    public FetchPolicy(
+            List<String> podPatterns,
+            List<String> allowedOrigins,
+            List<String> bearerOrigins,
+            List<String> http2Origins,
+            boolean allowedOriginsOnly) {
+        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, 0);
+    }
+
+    /** Returns whether every URL has the same pod and shard under {@code other}. */
+    public boolean hasSameShards(FetchPolicy other) {
+        return podPatterns.equals(other.podPatterns) && shardsPerOrigin == other.shardsPerOrigin;
+    }
+}

@@ -4,6 +4,9 @@ import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +18,8 @@ final class LoopRouter {
 
     private final List<FetchLoop> loops = new ArrayList<>();
     private final Supplier<FetchPolicy> policySupplier;
+    private final Map<Integer, Integer> loopIndexByOriginShard = new ConcurrentHashMap<>();
+    private final AtomicInteger assignedShardCount = new AtomicInteger();
     private volatile PodLocator locator;
     private volatile FetchPolicy suppliedPolicy;
 
@@ -51,12 +56,18 @@ final class LoopRouter {
     /** Returns the index of the loop that decides where the pod's state lives. */
     int getHomeIndex(Waiter waiter) {
         int originIndex = waiter.getLocation().originIndex();
-        boolean byOrigin =
-                originIndex >= 0 && waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size();
+        boolean byOrigin = originIndex >= 0
+                && waiter.getLocator().getOriginShardCount() == 0
+                && waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size();
         return byOrigin ? originIndex % loops.size() : getHashIndex(waiter);
     }
 
     int getHashIndex(Waiter waiter) {
-        return waiter.getLocation().shard() % loops.size();
+        int shard = waiter.getLocation().shard();
+        // A node owns too few origin shards for a hash to spread them evenly, so they are assigned round-robin.
+        return shard < waiter.getLocator().getOriginShardCount()
+                ? loopIndexByOriginShard.computeIfAbsent(
+                        shard, unused -> assignedShardCount.getAndIncrement() % loops.size())
+                : shard % loops.size();
     }
 }

@@ -3,8 +3,11 @@ package io.ltq.cluster.membership;
 import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,7 +27,20 @@ class RandomFaultTest {
         LongStream.range(40, Long.getLong("ltq.seedCount", 600)).parallel().forEach(RandomFaultTest::runFaults);
     }
 
+    @Test
+    void keepsPodLimitAndRecoversWithOriginShards() {
+        LongStream.range(0, 40)
+                .forEach(seed -> runFaults(
+                        seed,
+                        number -> new FetchPolicy(
+                                POLICY.podPatterns(), List.of(), List.of(), List.of(), true, number % 20)));
+    }
+
     private static void runFaults(long seed) {
+        runFaults(seed, number -> SimulatedCluster.createPolicy("p" + number));
+    }
+
+    private static void runFaults(long seed, IntFunction<FetchPolicy> policyByNumber) {
         int nodeCount = 2 + (int) (seed % 5);
         MembershipConfig defaults = MembershipConfig.DEFAULT;
         SimulatedCluster cluster = new SimulatedCluster(
@@ -33,7 +49,7 @@ class RandomFaultTest {
                 new MembershipConfig(defaults.lease(), defaults.removalTimeout(), seed % 4 == 0 ? 3 : 0));
         Simulation simulation = cluster.getSimulation();
         for (int count = 0; count < FAULT_COUNT; count++) {
-            injectFault(cluster, simulation.getRandom().nextInt(nodeCount));
+            injectFault(cluster, simulation.getRandom().nextInt(nodeCount), policyByNumber);
             simulation.runFor(simulation.drawDuration(simulation.getRandom().nextBoolean() ? 300 : 5000));
         }
         cluster.getCoordinator().setMaxDelayMillis(3);
@@ -49,7 +65,7 @@ class RandomFaultTest {
         assertThat(cluster.listMemberIndexes()).as("seed %d", seed).hasSize(nodeCount);
     }
 
-    private static void injectFault(SimulatedCluster cluster, int index) {
+    private static void injectFault(SimulatedCluster cluster, int index, IntFunction<FetchPolicy> policyByNumber) {
         Random random = cluster.getSimulation().getRandom();
         SimulatedNode node = cluster.getNode(index);
         MembershipProtocol protocol = node.getProtocol();
@@ -72,7 +88,7 @@ class RandomFaultTest {
             default ->
                 node.runTask(() -> protocol.updatePolicy(
                         cluster.getCoordinator().getView().policy().version(),
-                        SimulatedCluster.createPolicy("p" + random.nextInt(100))));
+                        policyByNumber.apply(random.nextInt(100))));
         }
     }
 }

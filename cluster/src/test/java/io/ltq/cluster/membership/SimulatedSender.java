@@ -33,7 +33,8 @@ final class SimulatedSender {
     }
 
     static int getShard(int pod, FetchPolicy policy) {
-        return Math.floorMod(pod + policy.podPatterns().hashCode() * POD_COUNT, SendAuthority.SHARD_COUNT);
+        int shardCount = policy.shardsPerOrigin() == 0 ? SendAuthority.SHARD_COUNT : policy.shardsPerOrigin();
+        return Math.floorMod(pod + policy.podPatterns().hashCode() * POD_COUNT, shardCount);
     }
 
     void sendRequests() {

@@ -1,8 +1,5 @@
 package io.ltq.fetch.pod;
 
-import io.ltq.fetch.SendAuthority;
-import it.unimi.dsi.fastutil.HashCommon;
-
 /**
  * The pod of a URL, as far as the fetch policy determines it.
  *
@@ -10,13 +7,4 @@ import it.unimi.dsi.fastutil.HashCommon;
  * @param matchedPattern false if the origin's pods are told apart by storage discovery
  * @param originIndex the origin's index among those that pod patterns name without a wildcard, or -1
  */
-public record PodLocation(String podKey, int shard, OriginRules rules, boolean matchedPattern, int originIndex) {
-    PodLocation(String podKey, OriginRules rules, boolean matchedPattern, int originIndex) {
-        this(podKey, computeShard(podKey), rules, matchedPattern, originIndex);
-    }
-
-    /** All versions that run in one cluster must compute the same value. */
-    private static int computeShard(String podKey) {
-        return HashCommon.murmurHash3(podKey.hashCode()) & (SendAuthority.SHARD_COUNT - 1);
-    }
-}
+public record PodLocation(String podKey, int shard, OriginRules rules, boolean matchedPattern, int originIndex) {}

@@ -3,6 +3,8 @@ package io.ltq.fetch.pod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.SendAuthority;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.net.URLDecoder;
 import java.text.Normalizer;
 import java.util.Comparator;
@@ -15,6 +17,9 @@ import java.util.regex.Pattern;
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
     private static final Pattern REPEATED_SLASHES = Pattern.compile("//+");
+
+    /** Bounds the work of balancing the shards, which every node repeats when the members change. */
+    private static final int MAX_ORIGIN_SHARD_COUNT = 4096;
 
     private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
 
@@ -46,6 +51,12 @@ public final class PodLocator {
                 namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), getRules(origin), applicable));
             }
         }
+        long originShardCount = (long) policy.shardsPerOrigin() * namedOrigins.size();
+        if (policy.shardsPerOrigin() < 0 || originShardCount > MAX_ORIGIN_SHARD_COUNT) {
+            throw new IllegalArgumentException("Invalid --shards-per-origin " + policy.shardsPerOrigin()
+                    + ": its product with the " + namedOrigins.size() + " origins in --pod-pattern must be in [0, "
+                    + MAX_ORIGIN_SHARD_COUNT + "]");
+        }
     }
 
     /**
@@ -66,6 +77,11 @@ public final class PodLocator {
         return namedOrigins.size();
     }
 
+    /** Returns how many shards, from shard 0 on, each hold an equal part of one named origin's pods. */
+    public int getOriginShardCount() {
+        return policy.shardsPerOrigin() * namedOrigins.size();
+    }
+
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
     public int getShard(String iri) {
         DocumentUrl url = DocumentUrl.parse(iri);
@@ -82,10 +98,17 @@ public final class PodLocator {
             int end = pattern.matchPath(identityForm, url.pathStart());
             if (end >= 0 && (named != null || pattern.matchesOrigin(origin))) {
                 String podKey = identityForm.substring(0, end).toLowerCase(Locale.ROOT);
-                return new PodLocation(podKey, rules, true, originIndex);
+                return new PodLocation(podKey, computeShard(podKey, originIndex), rules, true, originIndex);
             }
         }
-        return new PodLocation(origin, rules, false, originIndex);
+        return new PodLocation(origin, computeShard(origin, -1), rules, false, originIndex);
+    }
+
+    /** All versions that run in one cluster must compute the same value. */
+    private int computeShard(String podKey, int originIndex) {
+        int hash = HashCommon.murmurHash3(podKey.hashCode()) & (SendAuthority.SHARD_COUNT - 1);
+        int shardCount = policy.shardsPerOrigin();
+        return originIndex < 0 || shardCount == 0 ? hash : originIndex * shardCount + hash % shardCount;
     }
 
     /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */

@@ -3,6 +3,7 @@ package io.ltq.cluster.membership.view;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.RetiredLayout.Sender;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.pod.PodLocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,12 @@ public record ClusterView(
 
     public static ClusterView createEmpty(String clusterId, FetchPolicy policy) {
         return new ClusterView(
-                clusterId, 0, new VersionedPolicy(1, policy), List.of(), new Layout(0, List.of(), 0), List.of());
+                clusterId,
+                0,
+                new VersionedPolicy(1, policy),
+                List.of(),
+                new Layout(0, List.of(), 0, countOriginShards(policy)),
+                List.of());
     }
 
     public List<Registration> listRegistrations() {
@@ -157,7 +163,7 @@ public record ClusterView(
         VersionedPolicy versioned = new VersionedPolicy(policy.version() + 1, newPolicy);
         ClusterView updated =
                 new ClusterView(clusterId, version, versioned, newReplacedPolicies, layout, retiredLayouts);
-        return newPolicy.podPatterns().equals(policy.policy().podPatterns())
+        return newPolicy.hasSameShards(policy.policy())
                 ? updated
                 : updated.withLayout(listRegistrations(), layout.podPatternsVersion() + 1);
     }
@@ -175,7 +181,12 @@ public record ClusterView(
     private ClusterView withLayout(List<Registration> registrations, int podPatternsVersion) {
         List<RetiredLayout> retired = new ArrayList<>(retiredLayouts);
         retired.add(RetiredLayout.of(layout));
-        Layout next = new Layout(layout.version() + 1, registrations, podPatternsVersion);
+        Layout next =
+                new Layout(layout.version() + 1, registrations, podPatternsVersion, countOriginShards(policy.policy()));
         return new ClusterView(clusterId, version, policy, replacedPolicies, next, retired);
+    }
+
+    private static int countOriginShards(FetchPolicy policy) {
+        return policy.shardsPerOrigin() == 0 ? 0 : PodLocator.of(policy).getOriginShardCount();
     }
 }

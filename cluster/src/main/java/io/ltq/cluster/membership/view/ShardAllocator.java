@@ -2,14 +2,10 @@ package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Allocates each shard's permits under one layout by rendezvous hashing of node ids, so that a restarted node gets its
- * shards back. The hash function is part of the cluster protocol: all nodes must compute the same. Immutable.
- */
+/** Allocates each shard's permits under one layout. Immutable. */
 final class ShardAllocator {
     /** Requests go to {@code owner}; {@code successor} is allocated some of the permits in advance. */
     record Allocation(Registration owner, Registration successor, int successorPermitCount) {
@@ -25,22 +21,16 @@ final class ShardAllocator {
         }
     }
 
-    private record Candidate(Registration registration, long nodeIdHash) {}
-
-    private static final int NO_ID = -1;
-
     private final Layout layout;
-    private final List<Candidate> presentOwners;
-    private final List<Candidate> futureOwners;
+    private final OwnerSelector presentOwners;
+    private final OwnerSelector futureOwners;
 
     ShardAllocator(Layout layout) {
         this.layout = layout;
-        List<Candidate> all = layout.registrations().stream()
-                .map(registration -> new Candidate(
-                        registration, hashNodeId(registration.member().nodeId())))
-                .toList();
-        futureOwners = selectOwners(all, MemberState.JOINING, all);
-        presentOwners = selectOwners(all, MemberState.LEAVING, futureOwners);
+        List<Registration> future = selectOwners(MemberState.JOINING, layout.registrations());
+        List<Registration> present = selectOwners(MemberState.LEAVING, future);
+        futureOwners = new OwnerSelector(future, layout.originShardCount());
+        presentOwners = present.equals(future) ? futureOwners : new OwnerSelector(present, layout.originShardCount());
     }
 
     Layout getLayout() {
@@ -50,47 +40,25 @@ final class ShardAllocator {
     /** Returns null if the layout has no member. */
     @Nullable
     Allocation allocateShard(int shard) {
-        Registration owner = findHighestScore(presentOwners, shard, NO_ID);
-        Registration futureOwner = findHighestScore(futureOwners, shard, NO_ID);
+        Registration owner = presentOwners.findOwner(shard);
+        Registration futureOwner = futureOwners.findOwner(shard);
         if (owner == null || futureOwner == null) {
             return null;
         }
         if (futureOwner.id() != owner.id()) {
             return new Allocation(owner, futureOwner, POD_PERMIT_COUNT / 2);
         }
-        Registration standby =
-                owner.standbyPermitCount() == 0 ? null : findHighestScore(presentOwners, shard, owner.id());
+        Registration standby = owner.standbyPermitCount() == 0 ? null : presentOwners.findStandby(shard, owner);
         return standby == null
                 ? new Allocation(owner, owner, 0)
                 : new Allocation(owner, standby, owner.standbyPermitCount());
     }
 
-    private static List<Candidate> selectOwners(
-            List<Candidate> all, MemberState transitionalState, List<Candidate> fallback) {
-        List<Candidate> selected = all.stream()
-                .filter(candidate -> candidate.registration().state() == MemberState.ACTIVE
-                        || candidate.registration().state() == transitionalState)
+    private List<Registration> selectOwners(MemberState transitionalState, List<Registration> fallback) {
+        List<Registration> selected = layout.registrations().stream()
+                .filter(registration ->
+                        registration.state() == MemberState.ACTIVE || registration.state() == transitionalState)
                 .toList();
         return selected.isEmpty() ? fallback : selected;
-    }
-
-    private static @Nullable Registration findHighestScore(List<Candidate> candidates, int shard, int excludedId) {
-        long shardHash = HashCommon.murmurHash3((long) shard);
-        Registration best = null;
-        long bestScore = Long.MIN_VALUE;
-        for (Candidate candidate : candidates) {
-            long score = HashCommon.murmurHash3(candidate.nodeIdHash() ^ shardHash);
-            if (score >= bestScore && candidate.registration().id() != excludedId) {
-                best = candidate.registration();
-                bestScore = score;
-            }
-        }
-        return best;
-    }
-
-    private static long hashNodeId(String nodeId) {
-        return nodeId.chars()
-                .asLongStream()
-                .reduce(Long.MIN_VALUE, (hash, character) -> HashCommon.murmurHash3(hash + character));
     }
 }
