@@ -15,8 +15,8 @@ on other nodes. A threshold on measured CPU therefore accepts a whole burst. A l
   numbers). The charge is corrected every 100 ms and at the end.
 - The bucket drains at 90% of capacity, which is the measured document rate over the measured utilization. The ratio
   needs no cost constant, and its fixed point is the target utilization.
-- Utilization is the largest of process CPU without JIT compilation, the share of probe tasks that wait for an event
-  loop, and the peers' mean. The second covers nodes that share cores; the third covers the owners' work.
+- Utilization is the largest of process CPU without JIT compilation, machine CPU up to twice that, the share of probe
+  tasks that wait for an event loop (for nodes that share cores), and the peers' mean (for the owners' work).
 - Event loop lag and the memory of running queries are separate limits.
 
 ## Options tried
@@ -63,12 +63,29 @@ takes over 20 s to clear that queue. A 30 s simulation reproduced it.
 
 Utilization follows admission by about 1.5 s, so feedback on it comes too late. The refusal rate shows overload at once.
 
+**Process CPU alone, and a lag limit of 300 ms.** Six 4-core machines offered 40 homepages a second ran at 90-95% CPU, of
+which the process was 60%; the rest was the kernel, a network tunnel and steal time. The first row took 1.6 times its floor at
+the median. Machine CPU now counts, the bucket shrinks as lag approaches 25 ms, and sustained overload lowers the target from
+0.9 to 0.79. In the simulation that takes the 0.2 s above to 0.0 s, at 0.79x accepted and with no `busy` at 85%. Its effect on
+those machines is not measured here.
+
+**A fixed charge of 200 documents for a new template.** Three cold nodes, offered 70 homepages a second for 4 s, accepted
+the burst before any query had fanned out. The truncated queries then lowered the estimate. Now two instances per core of a new
+template start, and the others wait up to 4 s until one has ended, fanned out or stayed small for 2 s. Truncated queries do not
+lower an estimate. Time in which the CPU is saturated also extends deadlines (`OverloadCompensator`), which alone was not
+enough. One run each, on a heavily oversubscribed machine:
+
+| | accepted | coverage | median end |
+| --- | --- | --- | --- |
+| extended deadlines | 262 of 273 | 19% | 33 s |
+| and all the changes of these two paragraphs | 38 of 268 | 100% | 17 s |
+
 **Delaying the requests of large queries to bound memory.** A fetcher wrapper with a shared document budget was written
 for fifty simultaneous hub queries, and removed: a hub takes its memory on one response, before any further request. The
 engine limits how many queries expand a large document at a time instead.
 
 ## Known limits
 
-- A template's first queries are charged 200 documents until one of them has grown. A simultaneous burst of large queries
-  of a template that a node has never run is over-admitted. A larger charge would refuse small queries on a cold node.
+- In a burst of a template that a node has never run, `busy` takes up to 4 s.
+- A burst of large queries that all have different templates is over-admitted.
 - A single node, with no peer to use, gives 0.17% `busy` at 75% in the simulation.

@@ -29,6 +29,9 @@ public final class AdmissionController implements AutoCloseable {
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
     private static final double OVERLOAD_UTILIZATION = 0.85;
 
+    /** A query that left only this share of its documents unfinished still shows the size of its template. */
+    private static final double MAX_STRAGGLER_SHARE = 0.1;
+
     /** The right of one query to run here. Its holder calls exactly one of the two methods. */
     public final class Permit {
         private final AdmissionPolicy.Ticket ticket;
@@ -181,10 +184,12 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private static boolean isTruncated(QueryHandle query) {
-        return !(query.getTerminalEvent() instanceof QueryEvent.End end)
-                || end.reasons().getOrDefault(Reason.CANCELLED, 0)
-                                + end.reasons().getOrDefault(Reason.DEADLINE, 0)
-                        > 0;
+        if (!(query.getTerminalEvent() instanceof QueryEvent.End end)) {
+            return true;
+        }
+        int unfinishedCount =
+                end.reasons().getOrDefault(Reason.CANCELLED, 0) + end.reasons().getOrDefault(Reason.DEADLINE, 0);
+        return unfinishedCount > MAX_STRAGGLER_SHARE * end.counts().getOrDefault(Outcome.READ, 0);
     }
 
     private void recordProgress(AdmissionPolicy.Ticket ticket, QueryHandle query) {

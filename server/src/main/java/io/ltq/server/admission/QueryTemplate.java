@@ -9,7 +9,8 @@ import java.util.Objects;
  * templates many times, so earlier instances predict the cost of the next. Guarded by the policy's lock.
  */
 final class QueryTemplate {
-    private static final int INITIAL_DOCUMENT_COUNT = 200;
+    /** May be low, because only a few instances are admitted before their size shows. */
+    private static final int INITIAL_DOCUMENT_COUNT = 20;
 
     /** A running query that has discovered this many documents is expected to reach {@link #LARGE_DOCUMENT_COUNT}. */
     private static final int FAN_OUT_DOCUMENT_COUNT = 500;

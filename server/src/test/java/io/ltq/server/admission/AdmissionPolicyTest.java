@@ -68,7 +68,7 @@ class AdmissionPolicyTest {
             running.add(ticket);
             if (running.size() > 250) {
                 policy.recordProgress(running.element(), 3, 0);
-                policy.releaseTicket(running.remove(), true);
+                policy.releaseTicket(running.remove(), false);
             }
             if (millis % 100 == 99) {
                 policy.recordSample(new LoadSample(0.1, millis < 5_000 ? 1 : 0.6, 0.01, 0.1));
@@ -83,7 +83,7 @@ class AdmissionPolicyTest {
         AdmissionPolicy.Ticket ticket = tryAdmitQuery("alice");
         assertThat(ticket).isNotNull();
         assertThat(tryAdmitQuery("bob")).isNull();
-        policy.releaseTicket(ticket, true);
+        policy.releaseTicket(ticket, false);
         assertThat(tryAdmitQuery("bob")).isNotNull();
     }
 

@@ -69,7 +69,7 @@ final class SimulatedNode {
         }
         boolean ended = query.ageSeconds >= query.endAgeSeconds;
         if (ended) {
-            policy.releaseTicket(query.ticket, true);
+            policy.releaseTicket(query.ticket, false);
         }
         return ended;
     }
