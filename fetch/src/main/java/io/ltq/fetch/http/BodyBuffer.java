@@ -2,6 +2,7 @@ package io.ltq.fetch.http;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a body. Beyond a small size it grows only as bytes arrive, within the limits of {@link ClientResources}. */
 final class BodyBuffer {
@@ -20,17 +21,18 @@ final class BodyBuffer {
         bytes = new byte[contentLength < 0 ? UNKNOWN_LENGTH_CAPACITY : Math.min(contentLength, SMALL_BODY_BYTES)];
     }
 
-    /** Copies {@code count} bytes from the reader index of {@code source}; returns false if a limit forbids it. */
-    boolean appendBytes(ByteBuf source, int count) {
+    /** Copies {@code count} bytes from the reader index of {@code source}; returns the limit that forbids it, if any. */
+    @Nullable
+    Failure appendBytes(ByteBuf source, int count) {
         int requiredLength = length + count;
         if (requiredLength > resources.getMaxDocumentBytes()) {
-            return false;
+            return Failure.TOO_LARGE;
         }
         if (requiredLength > bytes.length) {
             int capacity = (int) Math.min(Math.max(requiredLength, 2L * bytes.length), resources.getMaxDocumentBytes());
             if (capacity > SMALL_BODY_BYTES) {
                 if (!resources.tryReserveBodyBytes(capacity - reservedBytes)) {
-                    return false;
+                    return Failure.NO_BUFFER_SPACE;
                 }
                 reservedBytes = capacity;
             }
@@ -38,7 +40,7 @@ final class BodyBuffer {
         }
         source.getBytes(source.readerIndex(), bytes, length, count);
         length = requiredLength;
-        return true;
+        return null;
     }
 
     byte[] toByteArray() {

@@ -13,6 +13,8 @@ public enum Failure {
     INTERRUPTED,
     /** This process reset the connection because it lost the authority for one of its requests. */
     AUTHORITY_LOST,
+    /** Other large bodies in transfer use up the memory for them. */
+    NO_BUFFER_SPACE,
     MALFORMED_RESPONSE,
     TOO_LARGE
 }

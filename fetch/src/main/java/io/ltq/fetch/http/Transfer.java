@@ -54,7 +54,10 @@ final class Transfer implements Exchange.Handle {
     /** Receives {@code count} bytes at the reader index of {@code source}, which it does not advance. */
     void receiveContent(ByteBuf source, int count) {
         receivedBytes += count;
-        if (!ended && (buffer == null ? receivedBytes > MAX_DISCARDED_BYTES : !buffer.appendBytes(source, count))) {
+        Failure failure = buffer == null ? null : buffer.appendBytes(source, count);
+        if (failure != null) {
+            abortTransfer(failure);
+        } else if (!ended && buffer == null && receivedBytes > MAX_DISCARDED_BYTES) {
             abortTransfer(Failure.TOO_LARGE);
         }
     }

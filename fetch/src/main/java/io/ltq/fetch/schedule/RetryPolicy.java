@@ -57,7 +57,8 @@ final class RetryPolicy {
 
     void handleFailure(PodRequest request, Failure failure) {
         switch (failure) {
-            case AUTHORITY_LOST -> scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            case AUTHORITY_LOST, NO_BUFFER_SPACE ->
+                scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
             case STALE_CONNECTION, INTERRUPTED -> {
                 request.forEachWaiter(waiter -> waiter.requiresNewConnection = failure == Failure.STALE_CONNECTION);
                 retryWaiters(request, Reason.UNREACHABLE, 0);
