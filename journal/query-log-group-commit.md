@@ -41,9 +41,30 @@ rather than per byte, and the paths run only 150 times a second, so they are com
 
 Checksums are not the cause: BookKeeper's CRC32C uses the SSE 4.2 instruction and ran at 20-24 GB/s on JDK 17 and 25.
 
+## Urgent and deferred records
+
+On six machines of four cores with mutual TLS, BookKeeper and the log took 7% of a node's CPU samples: 2.5% in file writes,
+1% in `fdatasync`, and the rest in copies and thread wake-ups. The network there is charged per wake-up rather than per byte.
+
+Only the first two records of a query delay its first row. They keep the interval of 40 ms; later records now join any commit
+that happens anyway, or wait up to 120 ms. An idle writer also waits 100 ms instead of 10 ms before it confirms its last entry,
+and the entry log is written in pieces of 512 KiB instead of 64 KiB. These three changes were not measured apart. I had first
+rejected the two classes on paper, because urgent records alone cause 14-28 commits a second.
+
+Both versions ran side by side on shared cores, three times, at 7 logs a second and node and a load average near 95. Figures
+are per node and exclude the compiler, the collector and the generator.
+
+| | Before | After |
+| --- | --- | --- |
+| Thread wake-ups a second | 1,279, 1,412, 1,513 | 916, 895, 949 |
+| Journal writes a second | 109, 121, 121 | 84, 82, 86 |
+| CPU per query, ms | 57, 41, 35 | 43, 40, 33 |
+| Append p50 over all records, ms | 38, 34, 31 | 62, 68, 60 |
+
+Wake-ups fell by a third. The gain in CPU is within the noise of that machine.
+
 ## Considered and not built
 
-- Immediate commits for the first two records of a query, and a longer interval for the rest. At 10 queries a second those
-  records alone cause about as many commits as an interval of 50 ms.
-- Compression. Records already consist of dictionary-coded terms, front-coded URLs and hashes.
+- Compression. The logs of 43 real homepage queries had 25 records and 0.67 MB each, already dictionary-coded and front-coded.
+  Snappy saved 26% for 2-3 ms per MB, and Deflate 30% for 16-20 ms.
 - Writing without the journal. It would save the largest item, but a power loss of all nodes would lose acknowledged records.

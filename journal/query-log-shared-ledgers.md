@@ -51,6 +51,7 @@ machine and disk, at a load average of 23-147 on 32 cores. Only the two rows of 
 | Recovery reads one entry at a time (current) | about 50 | paused | 1.3, 0.8, 1.0 s |
 | Current, but without group commit on the writer | about 50 | killed | 1.9, 1.6, 1.6 s |
 | Current | 10 | paused | 0.7 s |
+| Current, six runs on cores shared at a load average of 95 | about 35 | paused | 1.6-3.0 s |
 
 Two guesses were wrong. `enableParallelRecoveryRead` looked like the remedy for a paused bookie, but the recovery of
 BookKeeper 4.18.2 does not consult it. And a recovery batch of 16 entries was meant to save round trips, but a reply for one

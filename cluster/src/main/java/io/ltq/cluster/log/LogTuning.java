@@ -9,7 +9,7 @@ import java.util.function.Function;
 /**
  * The parameters of the log that operators do not set, and that tests and benchmarks replace.
  *
- * @param commitInterval the mean time between group commits under load; see journal/query-log-group-commit.md
+ * @param commitInterval the least mean time between group commits under load; see journal/query-log-group-commit.md
  * @param absenceTimeout how long a node may be unregistered before its ledgers are closed and its copies replaced
  * @param clock measures retention, {@code absenceTimeout} and the age of ledgers
  */

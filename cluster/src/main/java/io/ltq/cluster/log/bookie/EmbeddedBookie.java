@@ -119,6 +119,7 @@ final class EmbeddedBookie implements AutoCloseable {
         configuration.setEntryLogFilePreAllocationEnabled(false);
         // The default of 512 bytes costs over 100 system calls per entry read.
         configuration.setReadBufferBytes(32 * 1024);
+        configuration.setWriteBufferBytes(MIB / 2);
         configuration.setPageLimit(1024);
         configuration.setOpenFileLimit(256);
         configuration.setGcWaitTime(5000);

@@ -17,10 +17,14 @@ final class CommitPacer {
         nextCommitNanos = nowNanos - BURST_SIZE * intervalNanos;
     }
 
-    /** Reserves the next commit and returns the time until it may start, in nanoseconds. */
-    long reserveCommit(long nowNanos) {
+    /** Returns the time until the next commit may start. */
+    long getDelayNanos(long nowNanos) {
+        return Math.max(0, nextCommitNanos - nowNanos);
+    }
+
+    /** Counts a commit. One that started early postpones the next by no more than one interval. */
+    void recordCommit(long nowNanos) {
         long offsetNanos = Math.max(nextCommitNanos - nowNanos, (1 - BURST_SIZE) * intervalNanos);
-        nextCommitNanos = nowNanos + offsetNanos + intervalNanos;
-        return Math.max(0, offsetNanos);
+        nextCommitNanos = nowNanos + Math.min(0, offsetNanos) + intervalNanos;
     }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -33,7 +34,12 @@ final class LedgerWriter {
     /** A query id has 16 bits for the slot. Ledgers are replaced long before, unless ZooKeeper is unreachable. */
     private static final int MAX_SLOT_COUNT = 1 << 14;
 
-    private static final long CONFIRMATION_DELAY_MILLIS = 10;
+    /** Long enough that a busy writer's next commit makes the confirming entry unnecessary. */
+    private static final long CONFIRMATION_DELAY_MILLIS = 100;
+    /** Under load, a record that is not urgent waits up to this many commit intervals to join another's commit. */
+    private static final int DEFERRED_INTERVAL_FACTOR = 3;
+
+    private static final long RESCHEDULE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private record Commit(CompletableFuture<Void> write, int byteCount, List<CompletableFuture<Void>> completions) {}
 
@@ -44,9 +50,10 @@ final class LedgerWriter {
     private volatile long leaseStartNanos;
 
     // Guarded by this.
-    private final CommitPacer pacer;
+    private final CommitPacer urgentPacer;
+    private final CommitPacer deferredPacer;
     private List<Runnable> commands = new ArrayList<>();
-    private boolean isCommitScheduled;
+    private @Nullable ScheduledFuture<?> scheduledCommit;
     private boolean isIdle = true;
     private boolean isSealed;
     private int slotCount;
@@ -56,6 +63,7 @@ final class LedgerWriter {
     private final EntryPacker packer = new EntryPacker();
     private final Queue<Commit> commitsInFlight = new ArrayDeque<>();
     private int inFlightBytes;
+    private int commitCount;
     private boolean needsConfirmation;
 
     LedgerWriter(WriteAdvHandle handle, LedgerOwner owner, WriterContext context, long leaseStartNanos) {
@@ -63,7 +71,9 @@ final class LedgerWriter {
         this.owner = owner;
         this.context = context;
         this.leaseStartNanos = leaseStartNanos;
-        pacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
+        urgentPacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
+        deferredPacer =
+                new CommitPacer(context.commitInterval().multipliedBy(DEFERRED_INTERVAL_FACTOR), leaseStartNanos);
     }
 
     WriteAdvHandle getHandle() {
@@ -105,11 +115,11 @@ final class LedgerWriter {
         return isSealed && openLogCount == 0 && isIdle;
     }
 
-    CompletableFuture<Void> appendRecord(int slot, byte[] record) {
+    CompletableFuture<Void> appendRecord(int slot, byte[] record, boolean isUrgent) {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         context.counters().records().increment();
         context.counters().bytes().add(record.length);
-        if (!submitCommand(() -> packer.addRecord(slot, record, completion))) {
+        if (!submitCommand(() -> packer.addRecord(slot, record, completion), isUrgent ? urgentPacer : deferredPacer)) {
             completion.completeExceptionally(failure.get());
         }
         return completion;
@@ -117,7 +127,7 @@ final class LedgerWriter {
 
     synchronized void closeLog(int slot) {
         openLogCount--;
-        submitCommand(() -> packer.closeSlot(slot));
+        submitCommand(() -> packer.closeSlot(slot), deferredPacer);
     }
 
     /** Records that a metadata read which began at {@code startNanos} found the ledger open. */
@@ -142,19 +152,18 @@ final class LedgerWriter {
         packer.failRecords(cause);
     }
 
-    private synchronized boolean submitCommand(Runnable command) {
+    private synchronized boolean submitCommand(Runnable command, CommitPacer pacer) {
         if (failure.get() != null) {
             return false;
         }
         commands.add(command);
         isIdle = false;
-        if (!isCommitScheduled) {
-            isCommitScheduled = true;
-            context.commitThread()
-                    .schedule(
-                            this::runCommands,
-                            pacer.reserveCommit(context.clock().getNanos()),
-                            TimeUnit.NANOSECONDS);
+        long delayNanos = pacer.getDelayNanos(context.clock().getNanos());
+        // The margin keeps a commit that is due at practically the same time from being rescheduled.
+        if (scheduledCommit == null
+                || (scheduledCommit.getDelay(TimeUnit.NANOSECONDS) > delayNanos + RESCHEDULE_MARGIN_NANOS
+                        && scheduledCommit.cancel(false))) {
+            scheduledCommit = context.commitThread().schedule(this::runCommands, delayNanos, TimeUnit.NANOSECONDS);
         }
         return true;
     }
@@ -162,7 +171,10 @@ final class LedgerWriter {
     private synchronized List<Runnable> takeCommands() {
         List<Runnable> taken = commands;
         commands = new ArrayList<>();
-        isCommitScheduled = false;
+        scheduledCommit = null;
+        long nowNanos = context.clock().getNanos();
+        urgentPacer.recordCommit(nowNanos);
+        deferredPacer.recordCommit(nowNanos);
         return taken;
     }
 
@@ -200,6 +212,7 @@ final class LedgerWriter {
         }
         context.counters().entries().add(writes.size());
         inFlightBytes += byteCount;
+        commitCount++;
         CompletableFuture<Void> write = CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
         commitsInFlight.add(new Commit(write, byteCount, completions));
         write.whenCompleteAsync((result, cause) -> acknowledgeCommits(), context.commitThread());
@@ -225,13 +238,16 @@ final class LedgerWriter {
         }
         commitChanges();
         if (updateIdleState() && needsConfirmation) {
-            context.commitThread().schedule(this::confirmLastCommit, CONFIRMATION_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            int idleCommitCount = commitCount;
+            context.commitThread()
+                    .schedule(
+                            () -> confirmLastCommit(idleCommitCount), CONFIRMATION_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     /** Readers learn that an entry is durable only from a later entry, so an idle writer adds an empty one. */
-    private void confirmLastCommit() {
-        if (updateIdleState() && needsConfirmation) {
+    private void confirmLastCommit(int idleCommitCount) {
+        if (commitCount == idleCommitCount && updateIdleState() && needsConfirmation) {
             needsConfirmation = false;
             writeCommit();
             updateIdleState();
@@ -239,7 +255,7 @@ final class LedgerWriter {
     }
 
     private synchronized boolean updateIdleState() {
-        isIdle = !isCommitScheduled && commitsInFlight.isEmpty();
+        isIdle = scheduledCommit == null && commitsInFlight.isEmpty();
         return isIdle;
     }
 }

@@ -5,8 +5,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The log of one query in a slot of a shared ledger. One thread at a time calls it. */
 public final class SlotLog implements QueryLog {
+    /** The request and the first rows, which are the appends that the client of a new query waits for. */
+    private static final int URGENT_RECORD_COUNT = 2;
+
     private final LedgerWriter writer;
     private final int slot;
+    private int recordCount;
     private boolean isClosed;
 
     SlotLog(LedgerWriter writer, int slot) {
@@ -28,7 +32,7 @@ public final class SlotLog implements QueryLog {
         return isClosed
                 ? CompletableFuture.failedFuture(
                         new IllegalStateException("The log at " + getLocation() + " is closed"))
-                : writer.appendRecord(slot, record);
+                : writer.appendRecord(slot, record, recordCount++ < URGENT_RECORD_COUNT);
     }
 
     @Override
