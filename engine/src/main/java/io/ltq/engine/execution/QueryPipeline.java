@@ -72,6 +72,11 @@ final class QueryPipeline {
 
     /** Does a bounded amount of computation, and returns whether more remains. */
     boolean runRound() {
+        if (context.committer().isCommitting()) {
+            context.committer().continueCommit();
+            timings.finishActivity(QueryTimings.Activity.LOGGING);
+            return true;
+        }
         if (traversal.hasWork()) {
             traversal.runSteps(STEPS_PER_ROUND);
             timings.finishActivity(QueryTimings.Activity.TRAVERSAL);
@@ -91,6 +96,9 @@ final class QueryPipeline {
 
     /** Sends the requests and rows of the preceding rounds as batches, and returns whether another slice has work. */
     boolean finishSlice(boolean isCancelled) {
+        if (context.committer().isCommitting()) {
+            return true;
+        }
         if (phase == Phase.RESTORING && !hasWork()) {
             startTraversal();
         }
@@ -153,7 +161,10 @@ final class QueryPipeline {
     }
 
     private boolean hasWork() {
-        return hasEvaluatorWork || traversal.hasWork() || phase == Phase.CLOSING;
+        return hasEvaluatorWork
+                || traversal.hasWork()
+                || phase == Phase.CLOSING
+                || context.committer().isCommitting();
     }
 
     private boolean shouldDeferResponses() {
@@ -176,7 +187,7 @@ final class QueryPipeline {
         }
         boolean isStreaming = phase != Phase.CLOSING && phase != Phase.FINISHED;
         if (isStreaming && !context.committer().hasOutstandingAppends() && pacer.tryStartCommit()) {
-            context.committer().commitRows(traversal);
+            context.committer().startCommit(traversal);
             timings.finishActivity(QueryTimings.Activity.LOGGING);
         }
     }

@@ -7,6 +7,7 @@ import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.record.RecordWriter;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.traversal.Traversal;
+import io.ltq.engine.traversal.graph.PinnedDocument;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
  * because that query is never resumed.
  */
 final class ResultCommitter implements RowSink {
+    private static final int PIN_TERMS_PER_CALL = 16_384;
+
     /** An outstanding append, after which the log has {@code rowCount} rows. */
     private record Append(CompletableFuture<Void> future, int rowCount) {}
 
@@ -32,7 +35,9 @@ final class ResultCommitter implements RowSink {
     private final Queue<Append> appends = new ArrayDeque<>();
     private final BitSet supportingDocuments = new BitSet();
     private final IntArrayList unpinnedDocuments = new IntArrayList();
+    private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
     private RecordWriter writer;
+    private boolean isCommitting;
     private boolean hasDurableRecord;
     private boolean hasFailed;
 
@@ -64,11 +69,33 @@ final class ResultCommitter implements RowSink {
         appendRecord(0);
     }
 
-    /** Appends the pending rows, of which there must be some. They must not need a closed document set. */
-    void commitRows(Traversal traversal) {
-        unpinnedDocuments.forEach((int documentIndex) -> traversal.pinDocument(documentIndex, writer::writePin));
+    /** Starts to commit the pending rows, of which there must be some. They must not need a closed document set. */
+    void startCommit(Traversal traversal) {
+        unpinnedDocuments.forEach((int documentIndex) -> traversal.pinDocument(documentIndex, unwrittenPins::add));
         unpinnedDocuments.clear();
-        appendRecord(state.getRows().getSize());
+        isCommitting = true;
+        continueCommit();
+    }
+
+    /** Encodes a bounded part of the commit's pins, and appends the record after the last. */
+    void continueCommit() {
+        for (int budget = PIN_TERMS_PER_CALL; budget > 0; ) {
+            int termCount = writer.continuePin(budget);
+            if (termCount > 0) {
+                budget -= termCount;
+            } else if (!unwrittenPins.isEmpty()) {
+                writer.startPin(unwrittenPins.remove());
+            } else {
+                isCommitting = false;
+                appendRecord(state.getRows().getSize());
+                return;
+            }
+        }
+    }
+
+    /** Returns whether {@link #continueCommit} has work. No row may be added meanwhile. */
+    boolean isCommitting() {
+        return isCommitting;
     }
 
     /** Appends the last record. An end includes the pending rows; a failure discards them. */

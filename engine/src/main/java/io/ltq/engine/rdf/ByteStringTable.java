@@ -43,15 +43,24 @@ public final class ByteStringTable {
     /** Interns bytes whose {@link #hashBytes} is {@code hash}. */
     int internBytes(int hash, byte[] bytes, int offset, int length) {
         int slotIndex = findSlot(hash, bytes, offset, length);
-        int id = (int) slots[slotIndex];
-        if (id == ABSENT) {
-            id = appendEntry(bytes, offset, length);
-            slots[slotIndex] = ((long) hash << 32) | id;
-            if (size * 2 > slots.length) {
-                growSlots();
-            }
+        if (slots[slotIndex] != 0) {
+            return (int) slots[slotIndex];
         }
-        return id;
+        if (length > chunks[chunkIndex].length - chunkOffset) {
+            addChunk(length);
+        }
+        System.arraycopy(bytes, offset, chunks[chunkIndex], chunkOffset, length);
+        chunkOffset += length;
+        return fillSlot(slotIndex, hash, appendEntry(chunkIndex, chunkOffset - length, length));
+    }
+
+    /** Returns the id of the first {@code length} bytes of string {@code id}. If they are new, they are not copied. */
+    int internPrefix(int id, int length) {
+        int hash = hashBytes(getArray(id), getOffset(id), length);
+        int slotIndex = findSlot(hash, getArray(id), getOffset(id), length);
+        return slots[slotIndex] != 0
+                ? (int) slots[slotIndex]
+                : fillSlot(slotIndex, hash, appendEntry(entries[id * FIELDS_PER_ENTRY], getOffset(id), length));
     }
 
     /** Returns the id of the given bytes, or {@link #ABSENT}. */
@@ -114,19 +123,22 @@ public final class ByteStringTable {
         return Arrays.equals(getArray(id), start, start + getLength(id), bytes, offset, offset + length);
     }
 
-    private int appendEntry(byte[] bytes, int offset, int length) {
-        if (length > chunks[chunkIndex].length - chunkOffset) {
-            addChunk(length);
+    private int fillSlot(int slotIndex, int hash, int id) {
+        slots[slotIndex] = ((long) hash << 32) | id;
+        if (size * 3L > slots.length * 2L) {
+            growSlots();
         }
-        System.arraycopy(bytes, offset, chunks[chunkIndex], chunkOffset, length);
+        return id;
+    }
+
+    private int appendEntry(int entryChunkIndex, int offset, int length) {
         int entryStart = ++size * FIELDS_PER_ENTRY;
         if (entryStart == entries.length) {
             entries = Arrays.copyOf(entries, entries.length * 2);
         }
-        entries[entryStart] = chunkIndex;
-        entries[entryStart + 1] = chunkOffset;
+        entries[entryStart] = entryChunkIndex;
+        entries[entryStart + 1] = offset;
         entries[entryStart + 2] = length;
-        chunkOffset += length;
         return size;
     }
 

@@ -30,9 +30,14 @@ public final class TermDictionary {
         return internEncoded(encoded, 0, encoded.length);
     }
 
-    /** Interns a term given in {@link TermEncoding}. A prefix of an IRI's encoding encodes that prefix of the IRI. */
+    /** Interns a term given in {@link TermEncoding}. */
     public int internEncoded(byte[] bytes, int offset, int length) {
         return table.internBytes(bytes, offset, length);
+    }
+
+    /** Interns the IRI that the first {@code length} bytes of the IRI {@code term} encode. */
+    public int internPrefix(int term, int length) {
+        return table.internPrefix(term, length);
     }
 
     /** Returns the id of a term given in {@link TermEncoding}, or {@link #NONE}. */

@@ -52,7 +52,7 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
     private static ManifestEntry toEntry(String url, @Nullable String discoveredFrom, DocumentOutcome outcome) {
         Outcome kind = outcome.kind();
         if (outcome instanceof DocumentOutcome.Read read) {
-            String sha256 = HexFormat.of().formatHex(read.sha256());
+            String sha256 = HexFormat.of().formatHex(read.copySha256());
             String fetchedAt = Instant.ofEpochMilli(read.fetchedAtMillis()).toString();
             return new ManifestEntry(
                     url, kind, discoveredFrom, sha256, read.access(), fetchedAt, null, null, null, null);

@@ -1,5 +1,6 @@
 package io.ltq.engine.record;
 
+import static io.ltq.engine.traversal.graph.DocumentOutcome.Read.SHA256_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Access;
@@ -10,8 +11,6 @@ import java.util.List;
 
 /** Encodes or decodes one sequence of document outcomes. Stateful: each fetch time is relative to the one before. */
 final class OutcomeCodec {
-    private static final int SHA256_BYTES = 32;
-
     private static final int READ_ANONYMOUS = 0;
     private static final int READ_CREDENTIALED = 1;
     private static final int REDIRECTED = 2;
@@ -44,7 +43,7 @@ final class OutcomeCodec {
         if (outcome instanceof DocumentOutcome.Read read) {
             output.writeUnsigned(read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED);
             output.writeSigned(read.fetchedAtMillis() - previousFetchedAtMillis);
-            output.writeRawBytes(read.sha256(), 0, SHA256_BYTES);
+            output.writeRawBytes(read.copySha256(), 0, SHA256_BYTES);
             previousFetchedAtMillis = read.fetchedAtMillis();
         } else if (outcome instanceof DocumentOutcome.Redirected redirect) {
             output.writeUnsigned(REDIRECTED);
@@ -60,7 +59,7 @@ final class OutcomeCodec {
             case READ_ANONYMOUS, READ_CREDENTIALED -> {
                 previousFetchedAtMillis += input.readSigned();
                 Access access = tag == READ_ANONYMOUS ? Access.ANONYMOUS : Access.CREDENTIALED;
-                yield new DocumentOutcome.Read(input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis);
+                yield DocumentOutcome.Read.of(input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis);
             }
             case REDIRECTED -> new DocumentOutcome.Redirected(input.readString());
             case DENIED -> new DocumentOutcome.Unread(Outcome.DENIED, null, input.readUnsignedInt(), null);

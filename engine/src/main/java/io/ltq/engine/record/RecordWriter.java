@@ -16,6 +16,8 @@ public final class RecordWriter {
     private final BitSet definedTerms = new BitSet();
     private OutcomeCodec outcomeCodec = new OutcomeCodec();
     private int lastDefinedTerm = NONE;
+    private int[] pinTerms = {};
+    private int pinPosition;
 
     public RecordWriter(TermDictionary dictionary) {
         this.dictionary = dictionary;
@@ -38,11 +40,23 @@ public final class RecordWriter {
         writeTerms(sortKey);
     }
 
-    public void writePin(PinnedDocument document) {
+    /** Starts a pin. No other item may start until {@link #continuePin} has returned 0. */
+    public void startPin(PinnedDocument document) {
         startItem(RecordFormat.PIN);
         writeTerm(document.urlTerm());
         outcomeCodec.writeOutcome(document.outcome(), output);
-        writeTerms(document.triples());
+        output.writeUnsigned(document.triples().length);
+        pinTerms = document.triples();
+        pinPosition = 0;
+    }
+
+    /** Writes at most {@code maxTermCount} more terms of the last pin's triples, and returns their number. */
+    public int continuePin(int maxTermCount) {
+        int termCount = Math.min(maxTermCount, pinTerms.length - pinPosition);
+        for (int index = 0; index < termCount; index++) {
+            writeTerm(pinTerms[pinPosition++]);
+        }
+        return termCount;
     }
 
     public void writeEnding(QueryEnding ending) {

@@ -21,8 +21,8 @@ class RecordFormatTest {
     @Test
     void encodesEveryOutcomeAndReason() {
         List<DocumentOutcome> outcomes = new ArrayList<>(List.of(
-                new DocumentOutcome.Read(new byte[32], Access.ANONYMOUS, 1_800_000_000_000L),
-                new DocumentOutcome.Read("h".repeat(32).getBytes(UTF_8), Access.CREDENTIALED, 1_799_999_940_000L),
+                DocumentOutcome.Read.of(new byte[32], Access.ANONYMOUS, 1_800_000_000_000L),
+                DocumentOutcome.Read.of("h".repeat(32).getBytes(UTF_8), Access.CREDENTIALED, 1_799_999_940_000L),
                 new DocumentOutcome.Redirected("https://pods.test/é"),
                 new DocumentOutcome.Unread(Outcome.DENIED, null, 403, null),
                 new DocumentOutcome.Unread(Outcome.ABSENT, null, 410, null),

@@ -28,6 +28,8 @@ final class MultiwayJoin extends Operator implements Revertible {
     private final int[] nextMatches;
     private final int[] supports;
     private int level;
+    /** Whether the partial solution at {@code level} still needs its next probe. */
+    private boolean isProbePending;
 
     private int currentInput;
     /** The inputs before this index are known to have a row. */
@@ -46,7 +48,12 @@ final class MultiwayJoin extends Operator implements Revertible {
     @Override
     public boolean advanceRow() {
         while (true) {
-            if (level == 0) {
+            if (isProbePending) {
+                if (!budget.tryStep()) {
+                    return false;
+                }
+                pushNextProbe();
+            } else if (level == 0) {
                 JoinInput input = consumeRow();
                 if (input == null) {
                     return false;
@@ -71,6 +78,7 @@ final class MultiwayJoin extends Operator implements Revertible {
     @Override
     public void restoreCheckpoint() {
         level = 0;
+        isProbePending = false;
         nonEmptyPrefixLength = 0;
     }
 
@@ -107,10 +115,18 @@ final class MultiwayJoin extends Operator implements Revertible {
             }
             return true;
         }
-        Probe next = router.getChoiceAfter(probe).chooseProbe(row, budget);
-        level++;
-        probes[level] = next;
-        nextMatches[level] = next.getFirstMatch();
+        probes[level] = probe;
+        pushNextProbe();
         return false;
+    }
+
+    private void pushNextProbe() {
+        Probe next = router.getChoiceAfter(probes[level]).chooseProbe(row, budget);
+        isProbePending = next == null;
+        if (next != null) {
+            level++;
+            probes[level] = next;
+            nextMatches[level] = next.getFirstMatch();
+        }
     }
 }

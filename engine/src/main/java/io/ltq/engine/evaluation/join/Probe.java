@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The lookup of one input's rows for a partial solution that covers a given set of inputs, with its statistics. */
 final class Probe {
+    /** The match count of a lookup that has only extended the index, and must be repeated. */
+    static final int INCOMPLETE = -1;
+
+    private static final int MAX_INDEXED_ROWS_PER_LOOKUP = 4096;
+
     private final JoinInput input;
     private final RowIndex index;
     private final boolean hasKey;
@@ -34,9 +39,14 @@ final class Probe {
         this.conditions = conditions;
     }
 
-    /** Looks up the matches of {@code row}, which begin at {@link #getFirstMatch}, and returns their number. */
+    /** Returns the number of matches of {@code row}, which begin at {@link #getFirstMatch}, or {@link #INCOMPLETE}. */
     int findMatches(int[] row, StepBudget budget) {
-        budget.chargeSteps(1 + index.extendTo(input.getConsumedRowCount()));
+        int rowCount = input.getConsumedRowCount();
+        int targetRowCount = Math.min(rowCount, index.getCoveredRowCount() + MAX_INDEXED_ROWS_PER_LOOKUP);
+        budget.chargeSteps(1 + index.extendTo(targetRowCount));
+        if (targetRowCount < rowCount) {
+            return INCOMPLETE;
+        }
         firstMatch = index.findMatch(row);
         int count = index.countMatches(firstMatch);
         lookupCount++;

@@ -3,6 +3,7 @@ package io.ltq.engine.evaluation.join;
 import io.ltq.engine.evaluation.plan.ProbeOrder;
 import io.ltq.engine.evaluation.state.StepBudget;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next probe for the partial solutions that cover one set of inputs.
@@ -26,7 +27,8 @@ final class ProbeChoice {
         this.preferred = candidates.get(0);
     }
 
-    /** Returns the probe to take for {@code row}, with its matches looked up. */
+    /** Returns the probe to take for {@code row}, with its matches looked up, or null if the call must be repeated. */
+    @Nullable
     Probe chooseProbe(int[] row, StepBudget budget) {
         if (isAdaptive && ++rowCount % ROWS_PER_REORDERING == 0) {
             updatePreferredProbe();
@@ -47,7 +49,7 @@ final class ProbeChoice {
                 }
             }
         }
-        return best;
+        return bestCount == Probe.INCOMPLETE ? null : best;
     }
 
     Probe getPreferredProbe() {

@@ -58,6 +58,10 @@ public final class RowIndex {
         return addedCount;
     }
 
+    public int getCoveredRowCount() {
+        return coveredRowCount;
+    }
+
     /** Returns the newest covered row that agrees with {@code row} on the key slots, or {@code NO_ROW}. */
     public int findMatch(int[] row) {
         if (!mayContainKey(row)) {

@@ -3,14 +3,32 @@ package io.ltq.engine.traversal.graph;
 import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.api.Reason;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** What became of one URL: a manifest entry without its URL and origin. */
 public sealed interface DocumentOutcome {
     Outcome kind();
 
-    /** A document whose triples all count. */
-    record Read(byte[] sha256, Access access, long fetchedAtMillis) implements DocumentOutcome {
+    /** A document whose triples all count. Its SHA-256 is stored inline, which saves the collector an object. */
+    record Read(long hash0, long hash1, long hash2, long hash3, Access access, long fetchedAtMillis)
+            implements DocumentOutcome {
+        public static final int SHA256_BYTES = 32;
+
+        public static Read of(byte[] sha256, Access access, long fetchedAtMillis) {
+            ByteBuffer hash = ByteBuffer.wrap(sha256);
+            return new Read(hash.getLong(), hash.getLong(), hash.getLong(), hash.getLong(), access, fetchedAtMillis);
+        }
+
+        public byte[] copySha256() {
+            return ByteBuffer.allocate(SHA256_BYTES)
+                    .putLong(hash0)
+                    .putLong(hash1)
+                    .putLong(hash2)
+                    .putLong(hash3)
+                    .array();
+        }
+
         @Override
         public Outcome kind() {
             return Outcome.READ;

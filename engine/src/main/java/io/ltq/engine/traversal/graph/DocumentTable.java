@@ -25,7 +25,7 @@ public final class DocumentTable {
     public static final int MAX_REDIRECTS = 10;
 
     private static final int DOCUMENT_BYTES = 72;
-    private static final int READ_OUTCOME_BYTES = 96;
+    private static final int READ_OUTCOME_BYTES = 72;
 
     private final TermDictionary dictionary;
     private final DocumentScope scope;
@@ -67,7 +67,7 @@ public final class DocumentTable {
             Document seedDocument = findDocument(dictionary.findEncoded(bytes, offset, urlLength));
             return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
         }
-        int urlTerm = urlLength == termLength ? term : dictionary.internEncoded(bytes, offset, urlLength);
+        int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
         return addDocument(urlTerm, supplier, visit);
     }
 

@@ -165,7 +165,7 @@ public final class DocumentLoader {
     private void parseDocument(int documentIndex, FetchResult.Fetched fetched) {
         SourceDocument source = new SourceDocument(decodeUrl(documentIndex), fetched.contentType(), fetched.body());
         DocumentOutcome.Read outcome =
-                new DocumentOutcome.Read(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
+                DocumentOutcome.Read.of(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
         if (source.body().length >= IndexedDocument.MIN_BODY_BYTES || isJsonLd(source.contentType())) {
             // A single waiting body is mostly a hub's, shared by many queries, so only a backlog is charged in full.
             int chargedBytes = unindexedBytes == 0 ? IndexedDocument.MIN_BODY_BYTES : source.body().length;
@@ -179,7 +179,7 @@ public final class DocumentLoader {
     private void indexDocument(IndexRequest request, int contextCount) {
         String cacheScope = request.outcome().access() == Access.CREDENTIALED ? user : null;
         CompletableFuture<IndexedDocument> index =
-                indexCache.indexDocument(request.source(), request.outcome().sha256(), cacheScope, contexts);
+                indexCache.indexDocument(request.source(), request.outcome().copySha256(), cacheScope, contexts);
         // An exception is the engine's, not the pod's: join() rethrows it on the query's thread and fails the query.
         index.whenComplete(
                 (document, exception) -> completions.execute(() -> acceptIndex(request, index.join(), contextCount)));

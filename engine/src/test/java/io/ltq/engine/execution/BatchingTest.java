@@ -1,0 +1,68 @@
+package io.ltq.engine.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.engine.simulation.SimulatedLog;
+import io.ltq.engine.simulation.SimulatedScheduler;
+import io.ltq.engine.simulation.SimulatedWeb;
+import io.ltq.engine.simulation.Simulation;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BatchingTest {
+    private static final int FRIEND_COUNT = 600;
+    private static final int SEED_DELAY_MILLIS = 1_000;
+
+    private final Simulation simulation = new Simulation();
+    private final SimulatedWeb web = simulation.getWeb();
+    private final SimulatedScheduler scheduler = simulation.getScheduler();
+    private final SimulatedLog log = simulation.createLog();
+
+    @Test
+    void delaysNeitherFirstRowNorEndAndBoundsOtherDelays() {
+        int firstNamedFriend = 100;
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", FRIEND_COUNT));
+        for (int friend = 0; friend < FRIEND_COUNT; friend++) {
+            web.putTurtle(Integer.toString(friend), friend < firstNamedFriend ? "" : "<" + friend + "> :name 'Name' .");
+        }
+        web.setDelayMillis(path -> path.equals("me") ? SEED_DELAY_MILLIS : Integer.parseInt(path));
+        log.setLatencyMillis(0);
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log);
+
+        scheduler.runUntil(() -> query.getRowCount() > 0);
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(SEED_DELAY_MILLIS + firstNamedFriend);
+        for (int friend = firstNamedFriend; friend < FRIEND_COUNT; friend++) {
+            int offset = friend - firstNamedFriend;
+            scheduler.runUntil(() -> query.getRowCount() > offset);
+            assertThat(scheduler.getElapsedMillis() - SEED_DELAY_MILLIS - friend)
+                    .isLessThanOrEqualTo(20 + 50);
+        }
+        simulation.finishQuery(query);
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(SEED_DELAY_MILLIS + FRIEND_COUNT - 1);
+        assertThat(log.getRecords()).hasSizeLessThan(20);
+    }
+
+    @Test
+    void resumesFromPinThatWasEncodedOverSeveralSlices() {
+        // The pin and the index on ?tag both exceed the work that one call may do.
+        web.putTurtle("me", repeatTemplate("<me> :tag 'tag%d' .", 48_000) + "<me> :follows <fast>, <slow> .");
+        web.putTurtle("fast", "<fast> :likes 'tag0' .");
+        web.putTurtle("slow", "<slow> :likes 'tag47999' .");
+        web.setDelayMillis(path -> path.equals("slow") ? 2_000 : 10);
+        QueryHandle query = simulation.startQuery(
+                Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :likes ?tag . <me> :tag ?tag }"), log);
+        scheduler.runUntil(() -> query.getRowCount() == 1);
+        query.abandonQuery();
+        simulation.awaitResult(query.getStopFuture());
+
+        QueryHandle resumed = simulation.finishQuery(simulation.resumeQuery(log.createSuccessor()));
+        assertThat(resumed.getRowCount()).isEqualTo(2);
+        assertThat(web.getRequestedPaths()).containsOnlyOnce("me");
+    }
+
+    private static String repeatTemplate(String template, int count) {
+        return IntStream.range(0, count).mapToObj(template::formatted).collect(Collectors.joining());
+    }
+}
