@@ -1,0 +1,65 @@
+# Failing over a node's pods
+
+## Problem
+
+A killed or paused node may add at most 5 s to the running queries, with a goal of 2 s. Every query has requests at
+every node, and 5% of pods never answer, so a query pays the failover time plus up to 3 s for a timeout that starts
+again. The failover therefore has 2 s. **The target is missed**: the slowest query of a run loses 5.2 to 6.9 s.
+
+## Failover time
+
+A successor waits for the old lease, the arrival bound of 500 ms and the 1 s window. Two changes shorten that:
+
+- The wait counts from the last renewal, not from the removal. The remover writes the silence that it observed into the
+  view, in a transaction that checks the heartbeat's version. Detection then costs nothing while it is under 2 s.
+- The lease is separate from the removal timeout. A lapsed lease only pauses sending until the next renewal, so it can be
+  short, while a removal stays cautious.
+
+Time until every pod is served again, in seconds: mean and range of 50 seeds, five nodes on the simulated clock.
+
+| Setting | Killed | Paused |
+| --- | --- | --- |
+| Lease 1,500 ms | 3.26 (2.93 to 3.62) | 3.22 (2.93 to 3.58) |
+| Lease 500 ms | 2.08 (1.93 to 2.27) | 2.07 (1.93 to 2.17) |
+| Lease 500 ms, 3 standby permits | 0.50 (0.28 to 0.68) | 1.52 (1.31 to 1.70) |
+
+The first row began at 3.91 s for a kill: the rule for partitions fired before the lease had expired, and it must assume
+a fresh lease. It now waits for two lease durations.
+
+The lease is not shorter because a collection pause of 350 ms just fits: a renewal leaves at least 370 ms.
+
+## Standby permits against waiting
+
+Four node processes and three coordinators on one shared, busy machine; 5 homepages a second of about 580 documents. Each
+run killed a node, restarted it, paused another for 8 s, and then paused (no standby) or killed (standby) the coordinators'
+leader. In the first run the killed node was removed after 0.53 s and the paused one after 1.45 s. Added time in seconds,
+median and maximum of the 16 to 26 queries running at each fault:
+
+| Setting | Kill | Pause | Leader |
+| --- | --- | --- | --- |
+| No standby | 3.4, 5.4 | 2.8, 6.9 | 0.0, 1.2 |
+| 3 standby permits, before the fix below | 3.1, 5.0 | 3.1, 17.2 | 0.0, 7.8 |
+| No standby | 1.9, 6.3 | 2.3, 5.2 | -0.3, 1.0 |
+| 3 standby permits, before the fix below | 2.9, 5.7 | 2.7, 4.8 | -0.2, 6.7 |
+| No standby | 3.1, 5.6 | 2.7, 6.3 | -0.3, 1.1 |
+| 3 standby permits | 2.7, 5.8 | 2.8, 5.9 | -0.1, 0.6 |
+
+The 17 s were a bug. After a join the former owner became the standby, kept its queue and drained it with three permits.
+A node now offers its fetcher permits only for shards that it owns.
+
+Four more runs, one without standby and three with, coincided with other work that starved the processes: leases lapsed
+3 to 15 times per node, the maxima reached 25 s, and in one run two healthy nodes were removed and rejoined. That run also
+listed three working documents as `pod_unavailable`. The pod limit held in all ten runs, and the other nine verified.
+
+The expectation was that standby permits would gain the 1.6 s that the simulation shows. They gain nothing measurable.
+The likely reason is that a request to a stalled pod occupies its permit for 4.5 s, so any visit of more than three
+requests waits for the full handover anyway. They would cost every pod 30% of its rate, so they are off by default.
+
+## What is left
+
+The slowest queries were mostly those that ran on the lost node, a quarter of all here and 1.7% at 60 nodes. They traverse
+again from the seed, which no failover time can bring under 5 s for a query that had nearly ended.
+
+For the others, the second timeout remains. Giving a re-sent request only the rest of its timeout was rejected: a slow
+but working pod would be reported as failed because of a fault of the engine. Duplicating every request older than 1 s at
+a standby would remove the second timeout, at the price of standby permits. That was not built.
