@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * The limits of one {@link QueryEngine}.
  *
- * @param maxQueryMemoryBytes a query that retains more ends with {@code memory_limit_exceeded}
+ * @param maxQueryMemoryBytes a query that retains more, or a quarter of it in rows, ends with {@code memory_limit_exceeded}
  * @param maxTotalMemoryBytes the heap for all running queries. It sets how many may go through a hub at once; if they
  *     exceed it nonetheless, the largest end with {@code memory_limit_exceeded}
  * @param maxQueryCpuTime a query that computes for longer ends with {@code cpu_limit_exceeded}
@@ -22,7 +22,7 @@ public record EngineConfig(
             256L << 20,
             Runtime.getRuntime().maxMemory() / 2,
             Duration.ofSeconds(30),
-            256L << 20,
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8),
             LinkPriority.FAIR_SHARE);
 
     /** Over twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */

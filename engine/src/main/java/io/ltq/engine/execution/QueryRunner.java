@@ -161,7 +161,7 @@ final class QueryRunner implements QueryState.Control {
             commitEnding(running.buildEnding(services.getTimeSource().getEpochMillis()));
             return false;
         }
-        account.checkLimits();
+        account.checkLimits(state.getRows().getRetainedBytes());
         return hasWork;
     }
 

@@ -10,8 +10,14 @@ final class ResourceAccount {
     /** Slices are timed by the clock, so a longer one is taken to include a pause of the whole process. */
     private static final long MAX_SLICE_CHARGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Queries below this size are left to admission control, and never ended for the engine's total. */
+    /** Queries below this size are left to admission control, until the total exceeds {@link #MAX_OVERCOMMIT_FACTOR}. */
     private static final long LARGE_QUERY_BYTES = 32L << 20;
+
+    /** Many queries that were admitted together can exhaust the heap before any of them is large. */
+    private static final double MAX_OVERCOMMIT_FACTOR = 1.125;
+
+    /** Loading rows from the log takes about three times their size, on any node that is asked for them. */
+    private static final int QUERY_BYTES_PER_ROW_BYTE = 4;
 
     private final EngineConfig config;
     private final EngineStatistics statistics;
@@ -36,15 +42,22 @@ final class ResourceAccount {
         retainedBytes = newRetainedBytes;
     }
 
-    /** Throws {@link LtqException} if the recorded usage exceeds a limit. */
-    void checkLimits() {
+    /** Throws {@link LtqException} if the recorded usage, of which {@code rowBytes} hold rows, exceeds a limit. */
+    void checkLimits(long rowBytes) {
+        long maxRowBytes = config.maxQueryMemoryBytes() / QUERY_BYTES_PER_ROW_BYTE;
+        if (rowBytes > maxRowBytes) {
+            throw new LtqException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "the query's rows need more than " + maxRowBytes
+                            + " bytes of memory; look for a cross product, or add a LIMIT");
+        }
         if (retainedBytes > config.maxQueryMemoryBytes()) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the query needs more than " + config.maxQueryMemoryBytes()
                             + " bytes of memory; look for a cross product, or lower maxDocuments");
         }
-        if (retainedBytes > LARGE_QUERY_BYTES && exceedsShareOfTotal()) {
+        if (exceedsShareOfTotal()) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the node's queries need more than " + config.maxTotalMemoryBytes()
@@ -72,7 +85,8 @@ final class ResourceAccount {
 
     private boolean exceedsShareOfTotal() {
         long totalBytes = statistics.getRetainedBytes();
-        return totalBytes > config.maxTotalMemoryBytes()
+        double factor = retainedBytes > LARGE_QUERY_BYTES ? 1 : MAX_OVERCOMMIT_FACTOR;
+        return totalBytes > factor * config.maxTotalMemoryBytes()
                 && retainedBytes >= totalBytes / statistics.getRunningQueryCount();
     }
 }

@@ -3,6 +3,7 @@ package io.ltq.engine.record;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +14,21 @@ import org.jspecify.annotations.Nullable;
 public record LoggedQuery(
         QueryHeader header,
         TermDictionary dictionary,
-        List<Row> rows,
+        RowSource rows,
         List<PinnedDocument> pinnedDocuments,
         long resumedAtMillis,
         @Nullable QueryEnding ending) {
     /** A row as the evaluator emitted it. */
     public record Row(int rank, int[] terms, int[] sortKey) {}
 
+    /** Decodes the rows on each call, since millions of them as objects would take five times their query's memory. */
+    public interface RowSource {
+        void forEach(Consumer<Row> consumer);
+    }
+
     /** Returns the content of the log of a query that has just been accepted. */
     public static LoggedQuery ofHeader(QueryHeader header) {
-        return new LoggedQuery(header, new TermDictionary(), List.of(), List.of(), header.acceptedAtMillis(), null);
+        return new LoggedQuery(
+                header, new TermDictionary(), consumer -> {}, List.of(), header.acceptedAtMillis(), null);
     }
 }

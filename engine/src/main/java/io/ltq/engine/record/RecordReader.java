@@ -11,20 +11,24 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the records that the successive executors of one query wrote with {@link RecordWriter}. */
 public final class RecordReader {
-    private final TermDictionary dictionary = new TermDictionary();
+    private final TermDictionary dictionary;
+    private final Consumer<LoggedQuery.Row> rowConsumer;
     private final Int2IntOpenHashMap termsByLoggedId = new Int2IntOpenHashMap();
-    private final List<LoggedQuery.Row> rows = new ArrayList<>();
     private final List<PinnedDocument> pinnedDocuments = new ArrayList<>();
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
     private long resumedAtMillis;
 
-    private RecordReader() {}
+    private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer) {
+        this.dictionary = dictionary;
+        this.rowConsumer = rowConsumer;
+    }
 
     /**
      * Decodes a log or a prefix of it.
@@ -33,19 +37,21 @@ public final class RecordReader {
      *     format version, which another node may be able to read
      */
     public static LoggedQuery readRecords(List<byte[]> records) {
-        RecordReader reader = new RecordReader();
-        records.forEach(record -> reader.readRecord(new ByteReader(record)));
-        return reader.buildQuery();
+        RecordReader reader = new RecordReader(new TermDictionary(), row -> {});
+        records.forEach(reader::readRecord);
+        return reader.buildQuery(
+                consumer -> records.forEach(new RecordReader(reader.dictionary, consumer)::readRecord));
     }
 
-    private LoggedQuery buildQuery() {
+    private LoggedQuery buildQuery(LoggedQuery.RowSource rows) {
         if (header == null) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
         return new LoggedQuery(header, dictionary, rows, pinnedDocuments, resumedAtMillis, ending);
     }
 
-    private void readRecord(ByteReader input) {
+    private void readRecord(byte[] record) {
+        ByteReader input = new ByteReader(record);
         int version = input.readUnsignedInt();
         if (version != RecordFormat.VERSION) {
             throw new LtqException(
@@ -67,7 +73,7 @@ public final class RecordReader {
             }
             case RecordFormat.RESUME -> resumedAtMillis = input.readSigned();
             case RecordFormat.ROW ->
-                rows.add(new LoggedQuery.Row(input.readUnsignedInt(), readTerms(input), readTerms(input)));
+                rowConsumer.accept(new LoggedQuery.Row(input.readUnsignedInt(), readTerms(input), readTerms(input)));
             case RecordFormat.PIN ->
                 pinnedDocuments.add(
                         new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTerms(input)));

@@ -15,6 +15,7 @@ import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.engine.traversal.LinkPriority;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -114,7 +115,43 @@ class QueryLifeCycleTest {
         QueryHandle query = startQuery("SELECT * { <me> :n ?a, ?b, ?c }");
         simulation.awaitResult(query.getStopFuture());
         assertFailed(query, ErrorCode.MEMORY_LIMIT_EXCEEDED);
+        assertThat(query.getRetainedBytes()).as("the size of the rows").isLessThan(2L << 20);
         assertThat(simulation.getEngine().getStatistics().getRetainedBytes()).isZero();
+    }
+
+    @Test
+    void endsSmallQueriesThatTogetherExceedTheTotalMemory() {
+        long maxTotalBytes = 16L << 20;
+        Simulation limited = new Simulation(new EngineConfig(
+                maxTotalBytes, maxTotalBytes, Duration.ofMinutes(1), 1L << 20, LinkPriority.FAIR_SHARE));
+        limited.getWeb()
+                .putTurtle(
+                        "me",
+                        IntStream.range(0, 500)
+                                .mapToObj(value -> "<me> :n " + value + " . ")
+                                .collect(Collectors.joining()));
+        List<QueryHandle> queries = IntStream.range(0, 20)
+                .mapToObj(index -> limited.getEngine()
+                        .startQuery(
+                                limited.getEngine()
+                                        .prepareQuery(Simulation.createRequest("SELECT * { <me> :n ?a, ?b, ?c }")
+                                                .build()),
+                                "query-" + index,
+                                Caller.ANONYMOUS,
+                                limited.createLog()))
+                .toList()
+                .stream()
+                .map(limited::awaitResult)
+                .toList();
+        EngineStatistics statistics = limited.getEngine().getStatistics();
+        AtomicLong maxRetainedBytes = new AtomicLong();
+
+        limited.getScheduler().runUntil(() -> {
+            maxRetainedBytes.accumulateAndGet(statistics.getRetainedBytes(), Math::max);
+            return queries.stream().allMatch(query -> query.getStopFuture().isDone());
+        });
+
+        assertThat(maxRetainedBytes.get()).isBetween(maxTotalBytes, maxTotalBytes * 3 / 2);
     }
 
     @Test

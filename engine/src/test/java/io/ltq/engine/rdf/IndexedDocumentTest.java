@@ -52,11 +52,32 @@ class IndexedDocumentTest {
     }
 
     @Test
+    void dividesItsSizeAmongHoldersAndCancelsIndexingWithoutAny() {
+        List<Runnable> tasks = new ArrayList<>();
+        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, tasks::add);
+        SourceDocument source = generateDocument();
+        DocumentIndexCache.SharedIndex first = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
+        DocumentIndexCache.SharedIndex second = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
+        assertThat(tasks).hasSize(1);
+        assertThat(first.getBytesPerHolder()).isEqualTo(source.body().length / 2);
+
+        first.releaseIndex();
+        assertThat(second.getBytesPerHolder()).isEqualTo(source.body().length);
+        assertThat(second.getFuture()).isNotDone();
+
+        second.releaseIndex();
+        assertThat(second.getFuture()).isCancelled();
+    }
+
+    @Test
     void sharesIndexOnlyWithinOneScope() {
         DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run);
-        Function<String, IndexedDocument> index =
-                user -> cache.indexDocument(generateDocument(), new byte[32], user, JsonLdContexts.EMPTY)
-                        .join();
+        Function<String, IndexedDocument> index = user -> {
+            DocumentIndexCache.SharedIndex shared =
+                    cache.acquireIndex(generateDocument(), new byte[32], user, JsonLdContexts.EMPTY);
+            shared.releaseIndex();
+            return shared.getFuture().join();
+        };
         assertThat(index.apply(null)).isSameAs(index.apply(null)).isNotSameAs(index.apply("alice"));
         assertThat(index.apply("alice")).isNotSameAs(index.apply("bob"));
     }

@@ -92,8 +92,11 @@ class TraversalBudgetTest {
         List<QueryHandle> queries =
                 Stream.generate(() -> startQuery(request)).limit(4).toList();
         simulation.getScheduler().advanceMillis(1_000);
+        // The waiting queries are charged only for their shares of the hub's index.
+        long totalBytes =
+                queries.stream().mapToLong(QueryHandle::getRetainedBytes).sum();
         assertThat(queries)
-                .filteredOn(query -> query.getRetainedBytes() > 1_000_000)
+                .filteredOn(query -> query.getRetainedBytes() > totalBytes / 2)
                 .hasSize(1);
         queries.get(1).cancelQuery();
         for (int index : List.of(0, 2, 3)) {

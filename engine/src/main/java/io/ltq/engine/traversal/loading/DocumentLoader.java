@@ -5,6 +5,7 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.DocumentIndexCache;
+import io.ltq.engine.rdf.DocumentIndexCache.SharedIndex;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.Prefetcher;
@@ -15,6 +16,8 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,9 +34,8 @@ public final class DocumentLoader {
     private static final int MAX_BATCH_BYTES = 64 * 1024;
     private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
 
-    /** A body that waits for its index or a context; {@code chargedBytes} of it count toward the query's memory. */
-    private record IndexRequest(
-            int documentIndex, SourceDocument source, DocumentOutcome.Read outcome, int chargedBytes) {}
+    /** A body that waits for its index or a context. */
+    private record IndexRequest(int documentIndex, SourceDocument source, DocumentOutcome.Read outcome) {}
 
     private final TermDictionary dictionary;
     private final DocumentIndexCache indexCache;
@@ -45,10 +47,10 @@ public final class DocumentLoader {
     private final BatchParser parser;
     private final ContextLoader contexts;
     private final IndexedDocumentReader indexReader;
+    private final Int2ObjectMap<SharedIndex> heldIndexes = new Int2ObjectOpenHashMap<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
     private String lastInlineContentType = "";
-    private long unindexedBytes;
 
     /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, whenever {@link #hasWork} becomes true. */
     public DocumentLoader(
@@ -64,7 +66,7 @@ public final class DocumentLoader {
         parser = new BatchParser(projection.createParser(), listener);
         results = new ResultQueue(wakeUpAction);
         completions = new CompletionQueue(wakeUpAction);
-        indexReader = new IndexedDocumentReader(projection, resources, completions, listener);
+        indexReader = new IndexedDocumentReader(projection, resources, completions, listener, this::releaseIndex);
         session = resources.fetcher().openSession(context, results);
         contexts = new ContextLoader(session);
     }
@@ -103,7 +105,11 @@ public final class DocumentLoader {
     }
 
     public long getRetainedBytes() {
-        return unindexedBytes + contexts.getRetainedBytes() + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
+        long indexBytes = 0;
+        for (SharedIndex index : heldIndexes.values()) {
+            indexBytes += index.getBytesPerHolder();
+        }
+        return indexBytes + contexts.getRetainedBytes() + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
     }
 
     /** Withdraws the open requests. The listener receives nothing more. */
@@ -111,6 +117,8 @@ public final class DocumentLoader {
         results.close();
         completions.close();
         indexReader.discardCopies();
+        heldIndexes.values().forEach(SharedIndex::releaseIndex);
+        heldIndexes.clear();
         session.close();
     }
 
@@ -167,10 +175,7 @@ public final class DocumentLoader {
         DocumentOutcome.Read outcome =
                 DocumentOutcome.Read.of(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
         if (source.body().length >= IndexedDocument.MIN_BODY_BYTES || isJsonLd(source.contentType())) {
-            // A single waiting body is mostly a hub's, shared by many queries, so only a backlog is charged in full.
-            int chargedBytes = unindexedBytes == 0 ? IndexedDocument.MIN_BODY_BYTES : source.body().length;
-            unindexedBytes += chargedBytes;
-            indexDocument(new IndexRequest(documentIndex, source, outcome, chargedBytes), 0);
+            indexDocument(new IndexRequest(documentIndex, source, outcome), 0);
         } else {
             parser.addDocument(documentIndex, source, outcome);
         }
@@ -178,8 +183,11 @@ public final class DocumentLoader {
 
     private void indexDocument(IndexRequest request, int contextCount) {
         String cacheScope = request.outcome().access() == Access.CREDENTIALED ? user : null;
-        CompletableFuture<IndexedDocument> index =
-                indexCache.indexDocument(request.source(), request.outcome().copySha256(), cacheScope, contexts);
+        releaseIndex(request.documentIndex());
+        SharedIndex sharedIndex =
+                indexCache.acquireIndex(request.source(), request.outcome().copySha256(), cacheScope, contexts);
+        heldIndexes.put(request.documentIndex(), sharedIndex);
+        CompletableFuture<IndexedDocument> index = sharedIndex.getFuture();
         // An exception is the engine's, not the pod's: join() rethrows it on the query's thread and fails the query.
         index.whenComplete(
                 (document, exception) -> completions.execute(() -> acceptIndex(request, index.join(), contextCount)));
@@ -197,11 +205,18 @@ public final class DocumentLoader {
     }
 
     private void finishIndexing(IndexRequest request, IndexedDocument document) {
-        unindexedBytes -= request.chargedBytes();
         if (document.getParseResult() instanceof ParseResult.Parsed) {
             indexReader.readDocument(request.documentIndex(), request.outcome(), document);
         } else {
+            releaseIndex(request.documentIndex());
             listener.onDocumentFailed(request.documentIndex(), document.getParseResult());
+        }
+    }
+
+    private void releaseIndex(int documentIndex) {
+        SharedIndex index = heldIndexes.remove(documentIndex);
+        if (index != null) {
+            index.releaseIndex();
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +27,24 @@ final class IndexedDocumentReader {
     private final LoaderResources resources;
     private final Executor queryThread;
     private final LoadListener listener;
+    private final IntConsumer indexReleaser;
     private final Queue<Copy> runnableCopies = new ArrayDeque<>();
     private @Nullable CompletableFuture<Void> permitRequest;
     private long permitRequestedAtNanos;
     private volatile long completedWaitNanos = -1;
 
+    /** {@code indexReleaser} is called with each document whose triples have been copied. */
     IndexedDocumentReader(
-            TripleProjection projection, LoaderResources resources, Executor queryThread, LoadListener listener) {
+            TripleProjection projection,
+            LoaderResources resources,
+            Executor queryThread,
+            LoadListener listener,
+            IntConsumer indexReleaser) {
         this.projection = projection;
         this.resources = resources;
         this.queryThread = queryThread;
         this.listener = listener;
+        this.indexReleaser = indexReleaser;
     }
 
     void readDocument(int documentIndex, DocumentOutcome outcome, IndexedDocument document) {
@@ -69,6 +77,7 @@ final class IndexedDocumentReader {
         }
         if (copy.cursors().isEmpty()) {
             runnableCopies.remove();
+            indexReleaser.accept(copy.documentIndex());
             listener.onDocumentLoaded(
                     copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
         }
