@@ -8,6 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The system clocks plus an offset that a test advances. */
 public final class OffsetClock implements TimeSource {
     private final AtomicLong offsetMillis = new AtomicLong();
+    private final AtomicLong wallClockOffsetMillis = new AtomicLong();
+
+    public void stepWallClock(Duration duration) {
+        wallClockOffsetMillis.addAndGet(duration.toMillis());
+    }
 
     public void advanceTime(Duration duration) {
         offsetMillis.addAndGet(duration.toMillis());
@@ -20,6 +25,6 @@ public final class OffsetClock implements TimeSource {
 
     @Override
     public long getEpochMillis() {
-        return System.currentTimeMillis() + offsetMillis.get();
+        return System.currentTimeMillis() + offsetMillis.get() + wallClockOffsetMillis.get();
     }
 }

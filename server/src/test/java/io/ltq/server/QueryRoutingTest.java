@@ -173,7 +173,27 @@ class QueryRoutingTest {
         assertThat(cluster.getClaimCount(original.getJson().path("id").asText()))
                 .isZero();
         cluster.clock.advanceTime(Duration.ofMinutes(1));
+        if (executorLost) {
+            // The peer cannot tell that its clock agrees with the executor's, so the log store decides.
+            assertThat(peer.client().get(path).status()).isEqualTo(200);
+            cluster.deleteLogs();
+        }
         peer.client().get(path).assertProblem(ErrorCode.QUERY_NOT_FOUND, "retention");
+    }
+
+    @Test
+    void retainsAQueryThroughAStepOfTheWallClock() {
+        String path = executor.client().runQuery(selectValues("3")).getHeader("Location");
+        await().until(executor.service()::isIdle);
+        cluster.clock.stepWallClock(Duration.ofHours(1));
+        cluster.clock.advanceTime(Duration.ofMinutes(1));
+        // Spans the eviction from memory, after which only the log has the query.
+        await().during(Duration.ofMillis(600))
+                .until(() -> executor.client().get(path).status() == 200);
+        await().until(() -> {
+            cluster.clock.advanceTime(TestCluster.RETENTION);
+            return executor.client().get(path).status() == 404;
+        });
     }
 
     @Test

@@ -84,6 +84,10 @@ final class TestCluster implements AutoCloseable {
         return new TestNode(self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness);
     }
 
+    void deleteLogs() {
+        logs.clear();
+    }
+
     int getClaimCount(String queryId) {
         return logs.get(queryId).getWriter().generation();
     }

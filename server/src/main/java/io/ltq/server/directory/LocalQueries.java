@@ -30,6 +30,7 @@ public final class LocalQueries {
     private final Duration retention;
     private final long maxEndedBytes;
     private final TimeSource time;
+    private final ClockStepDetector clockSteps;
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
     private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
     private long endedBytes;
@@ -38,6 +39,7 @@ public final class LocalQueries {
         this.retention = retention;
         this.maxEndedBytes = maxEndedBytes;
         this.time = time;
+        clockSteps = new ClockStepDetector(time);
     }
 
     public synchronized List<QueryHandle> listRunningQueries() {
@@ -50,6 +52,7 @@ public final class LocalQueries {
 
     /** Evicts the oldest ended queries while they are past retention or exceed the memory bound. */
     public synchronized void evictQueries() {
+        clockSteps.compareClocks();
         long nowNanos = time.getNanos();
         for (Iterator<EndedQuery> iterator = endedQueries.values().iterator(); iterator.hasNext(); ) {
             EndedQuery oldest = iterator.next();
@@ -75,17 +78,21 @@ public final class LocalQueries {
         location.query().getStopFuture().thenRun(() -> removeStoppedQuery(location));
     }
 
-    /** Caches a query that was read from its log, if it has ended. Returns false if it is past retention. */
-    synchronized boolean retainLoggedQuery(QueryLocation.Local location) {
+    /**
+     * Caches a query that was read from its log, if it has ended. Returns false if it is known to be past retention.
+     * The log's times are comparable only with the wall clock that wrote them, and only if that has not stepped. Any
+     * other log expires when the log store deletes it.
+     */
+    synchronized boolean retainLoggedQuery(QueryLocation.Local location, boolean isOwnLog) {
         QueryHandle query = location.query();
         // The log does not say when an interrupted query lost its node, only that it was before its deadline.
         long stoppedAtMillis = query.getUpdatedAtMillis()
                 + (query.isAbandoned() ? query.getRequest().timeoutMs() : 0);
-        long lifetimeMillis = stoppedAtMillis + retention.toMillis() - time.getEpochMillis();
+        long lifetimeMillis = retention.toMillis() - Math.max(0, time.getEpochMillis() - stoppedAtMillis);
         if (lifetimeMillis > 0 && !query.isAbandoned()) {
             addEndedQuery(location, TimeUnit.MILLISECONDS.toNanos(lifetimeMillis));
         }
-        return lifetimeMillis > 0;
+        return lifetimeMillis > 0 || !isOwnLog || clockSteps.hasSteppedWithin(retention);
     }
 
     private synchronized void removeStoppedQuery(QueryLocation.Local location) {

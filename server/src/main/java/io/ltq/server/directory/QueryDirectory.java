@@ -98,7 +98,8 @@ public final class QueryDirectory {
         }
         QueryHandle query = QueryEngine.readQuery(records);
         QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
-        if (!localQueries.retainLoggedQuery(logged) || !isOwnedBy(query, lookup.identity())) {
+        boolean isOwnLog = isSameProcess(cluster.membership().getSelf(), writer);
+        if (!localQueries.retainLoggedQuery(logged, isOwnLog) || !isOwnedBy(query, lookup.identity())) {
             throw createNotFound();
         }
         if (!query.isAbandoned() || lookup.intent() instanceof QueryIntent.Read) {
