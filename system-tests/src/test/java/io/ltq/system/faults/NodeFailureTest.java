@@ -1,0 +1,110 @@
+package io.ltq.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryStream;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.system.fixture.ClusterProcess;
+import io.ltq.system.fixture.Deployment;
+import io.ltq.system.fixture.TestCluster;
+import io.ltq.system.harness.FaultRun;
+import io.ltq.system.harness.Faults;
+import io.ltq.system.harness.PromiseAssertions;
+import io.ltq.system.harness.Threads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes crash and pause while they execute queries, own pods and store logs. */
+@Tag("slow")
+class NodeFailureTest {
+    @AutoClose
+    private static Deployment deployment;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startDeployment(@TempDir Path directory) throws IOException {
+        deployment = Deployment.start(directory, 5, FaultRun.WORLD);
+        cluster = deployment.cluster();
+    }
+
+    @BeforeEach
+    void restoreCluster() throws IOException {
+        Faults.restoreCluster(cluster);
+    }
+
+    @Test
+    void resumesTheQueriesOfAKilledNode() throws Exception {
+        List<QueryRecord> records = FaultRun.verifyScenario(
+                deployment, run -> run.findStreamingQuery().executor().killProcess());
+
+        assertThat(records.stream().filter(QueryRecord::wasResumed).count()).isPositive();
+    }
+
+    @Test
+    void fencesANodeThatWasPausedPastItsLease() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            // Past the lease alone, past the removal, and past the coordinator session.
+            for (Duration pause : List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), FaultRun.LONG_OUTAGE)) {
+                Faults.pauseProcesses(List.of(run.findStreamingQuery().executor()), pause);
+                cluster.waitUntilReady();
+                run.waitForProgress();
+            }
+        });
+    }
+
+    @Test
+    void survivesASecondCrashDuringTheTakeover() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            FaultRun.StreamingQuery query = run.findStreamingQuery();
+            query.executor().killProcess();
+            run.resumeQuery(query, cluster.getNodes()).close();
+            run.findExecutor(query).killProcess();
+            Faults.restoreCluster(cluster);
+        });
+    }
+
+    @Test
+    void sendsTheSameRowsToClientsThatResumeOnDifferentNodes() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            FaultRun.StreamingQuery query = run.findStreamingQuery();
+            query.executor().killProcess();
+            List<ClusterProcess> survivors =
+                    cluster.getNodes().stream().filter(ClusterProcess::isAlive).toList();
+
+            List<List<QueryEvent>> streams = Threads.runConcurrently(
+                    survivors.size(),
+                    index -> PromiseAssertions.readRows(run.resumeQuery(query, List.of(survivors.get(index)))));
+
+            assertThat(streams)
+                    .hasSize(4)
+                    .allSatisfy(rows -> assertThat(rows).isNotEmpty().isEqualTo(streams.get(0)));
+        });
+    }
+
+    @Test
+    void sendsTheEndToAClientThatWasCutOffAfterTheLastRow() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            FaultRun.StreamingQuery query = run.findStreamingQuery();
+            List<QueryEvent> events = PromiseAssertions.readEvents(run.resumeQuery(query, cluster.getNodes()));
+            QueryEvent.End end = (QueryEvent.End) events.get(events.size() - 1);
+            query.executor().killProcess();
+
+            QueryStream remainder =
+                    deployment.createClient(query.query().viewer()).resumeQuery(query.id(), end.rowCount());
+
+            assertThat(PromiseAssertions.readEvents(remainder))
+                    .endsWith(end)
+                    .noneMatch(QueryEvent.Row.class::isInstance);
+        });
+    }
+}

@@ -1,0 +1,93 @@
+package io.ltq.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.QueryStatus;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.system.fixture.ClusterProcess;
+import io.ltq.system.fixture.Deployment;
+import io.ltq.system.fixture.TestCluster;
+import io.ltq.system.harness.FaultRun;
+import io.ltq.system.harness.Faults;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Planned and unplanned restarts of the smallest replicated cluster. */
+@Tag("slow")
+class RestartTest {
+    @AutoClose
+    private static Deployment deployment;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startDeployment(@TempDir Path directory) throws IOException {
+        deployment = Deployment.start(directory, 3, FaultRun.WORLD);
+        cluster = deployment.cluster();
+    }
+
+    @BeforeEach
+    void restoreCluster() throws IOException {
+        Faults.restoreCluster(cluster);
+    }
+
+    @Test
+    void drainsOnSigterm() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            FaultRun.StreamingQuery query = run.findStreamingQuery();
+
+            query.executor().terminateProcess();
+
+            QueryStatus status = deployment.createClient(query.query().viewer()).getStatus(query.id());
+            assertThat(status.state()).isEqualTo(QueryStatus.State.ENDED);
+            assertThat(status.node()).isEqualTo(query.executor().getId());
+        });
+    }
+
+    @Test
+    void survivesARollingRestart() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            for (ClusterProcess process : cluster.listProcesses()) {
+                if (cluster.getNodes().contains(process)) {
+                    Faults.waitUntilSafeToStop(cluster, process);
+                }
+                process.terminateProcess();
+                Faults.restoreCluster(cluster);
+            }
+        });
+    }
+
+    @Test
+    void losesNothingWhenEveryProcessIsKilled() throws Exception {
+        List<QueryRecord> records = FaultRun.verifyScenario(deployment, run -> {
+            run.findStreamingQuery();
+            ClusterProcess.killProcesses(cluster.listProcesses());
+            Faults.restoreCluster(cluster);
+        });
+
+        assertThat(records.stream().filter(QueryRecord::wasResumed).count()).isPositive();
+    }
+
+    @Test
+    void handsOverPodsAsNodesJoinAndLeave() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            List<ClusterProcess> addedNodes = List.of(cluster.addNode(), cluster.addNode());
+            cluster.waitUntilReady();
+            for (ClusterProcess node : addedNodes) {
+                run.waitForProgress();
+                Faults.waitUntilSafeToStop(cluster, node);
+                cluster.removeNode(node);
+            }
+            cluster.waitForStatus(
+                    "three members remain", status -> status.nodes().size() == 3);
+            Faults.waitUntilReplicated(cluster);
+        });
+    }
+}

@@ -1,0 +1,67 @@
+package io.ltq.system.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.client.LtqClient;
+import io.ltq.system.fixture.Deployment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps some pods at their request limit, so that a single early request of a new owner exceeds it. Homepages at the
+ * rates of these tests seldom bring a pod to its limit.
+ */
+final class PodSaturation implements AutoCloseable {
+    private static final int FIRST_POD = 49_000;
+    private static final int POD_COUNT = 16;
+    private static final int DOCUMENTS_PER_POD = 20;
+
+    private final List<CompletableFuture<Integer>> clients;
+    private volatile boolean isStopped;
+
+    /** Starts one closed-loop client for each node, so that the demand outlasts the failure of any executor. */
+    PodSaturation(Deployment deployment) {
+        List<String> seeds = IntStream.range(FIRST_POD, FIRST_POD + POD_COUNT)
+                .boxed()
+                .flatMap(pod -> UserQuery.listPostUrls(deployment.getWorld(), pod, DOCUMENTS_PER_POD).stream())
+                .toList();
+        QueryRequest request = UserQuery.newRequestBuilder("SELECT * { ?s <urn:unused> ?o }")
+                .setSeeds(seeds)
+                .setTimeoutMs(3_000)
+                .build();
+        clients = IntStream.range(0, deployment.cluster().getNodes().size())
+                .mapToObj(viewer ->
+                        Threads.supplyOnNewThread(() -> repeatQuery(deployment.createClient(viewer), request)))
+                .toList();
+    }
+
+    private int repeatQuery(LtqClient client, QueryRequest request) {
+        int endedCount = 0;
+        while (!isStopped) {
+            try {
+                PromiseAssertions.readEvents(client.submitQuery(request));
+                endedCount++;
+            } catch (LtqException e) {
+                if (e.getCode() != ErrorCode.BUSY) {
+                    throw e;
+                }
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            }
+        }
+        return endedCount;
+    }
+
+    @Override
+    public void close() {
+        isStopped = true;
+        assertThat(clients.stream().mapToInt(CompletableFuture::join).sum())
+                .as("the queries that saturated pods")
+                .isPositive();
+    }
+}

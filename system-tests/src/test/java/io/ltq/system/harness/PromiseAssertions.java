@@ -1,0 +1,89 @@
+package io.ltq.system.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryStream;
+import io.ltq.api.client.LtqClient;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.verify.RunVerifier;
+import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.system.fixture.ClusterProcess;
+import io.ltq.system.fixture.Deployment;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.StreamSupport;
+
+/** Checks the promises from what clients and pods saw, never from the engine's own counters. */
+public final class PromiseAssertions {
+    private PromiseAssertions() {}
+
+    /**
+     * Asserts that each query was refused as {@code busy} or passes the verifier, that the pod limit held, and that no
+     * node logged an error. Returns the accepted queries.
+     */
+    public static List<QueryRecord> assertPromisesKept(Deployment deployment, List<QueryRecord> records)
+            throws IOException {
+        List<QueryRecord> accepted =
+                records.stream().filter(record -> !record.wasRefusedAsBusy()).toList();
+        SimulatorReport report = deployment.simulator().getReport();
+        System.out.printf(
+                "%d queries offered, %d accepted, %d resumed, the longest took %d ms%n",
+                records.size(),
+                accepted.size(),
+                accepted.stream().filter(QueryRecord::wasResumed).count(),
+                accepted.stream()
+                        .mapToLong(record -> record.toTimeRange().toMillis())
+                        .max()
+                        .orElse(0));
+        assertThat(accepted).isNotEmpty();
+        accepted.parallelStream().forEach(deployment::assertVerified);
+        assertThat(RunVerifier.verifyPodLimit(report)).isEmpty();
+        for (ClusterProcess node : deployment.cluster().getNodes()) {
+            assertThat(node.readLog().lines().filter(line -> line.contains("level=ERROR")))
+                    .as("the errors that %s logged", node)
+                    .isEmpty();
+        }
+        return accepted;
+    }
+
+    public static void assertComplete(List<QueryRecord> records) {
+        for (QueryRecord record : records) {
+            assertThat(getEnd(record).status())
+                    .as(
+                            "query %s with the reasons %s after %s",
+                            record.manifest().id(), getEnd(record).reasons(), record.attempts())
+                    .isEqualTo(Completeness.COMPLETE);
+        }
+    }
+
+    /** Asserts that the cluster still returns the manifest and the rows that each client saw. */
+    public static void assertResultsRetained(Deployment deployment, List<QueryRecord> records) {
+        LtqClient sharedClient = deployment.cluster().createClient();
+        for (QueryRecord record : records) {
+            LtqClient client = sharedClient.withTokenSupplier(
+                    () -> deployment.getToken(record.submission().viewer()));
+            String id = record.manifest().id();
+            assertThat(client.getManifest(id)).isEqualTo(record.manifest());
+            assertThat(readRows(client.resumeQuery(id, 0))).isEqualTo(record.replayedRows());
+        }
+    }
+
+    public static QueryEvent.End getEnd(QueryRecord record) {
+        return record.findEvent(QueryEvent.End.class).orElseThrow();
+    }
+
+    /** Reads {@code stream} to its end and closes it. */
+    public static List<QueryEvent> readEvents(QueryStream stream) {
+        try (stream) {
+            return StreamSupport.stream(stream.spliterator(), false).toList();
+        }
+    }
+
+    public static List<QueryEvent> readRows(QueryStream stream) {
+        return readEvents(stream).stream()
+                .filter(QueryEvent.Row.class::isInstance)
+                .toList();
+    }
+}
