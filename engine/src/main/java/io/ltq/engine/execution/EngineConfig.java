@@ -18,15 +18,16 @@ public record EngineConfig(
         Duration maxQueryCpuTime,
         long documentIndexCacheBytes,
         LinkPriority linkPriority) {
+    /** The rest of the heap is for caches, bodies in transfer and ended queries; see journal/fault-testing.md. */
     public static final EngineConfig DEFAULT = new EngineConfig(
             256L << 20,
-            Runtime.getRuntime().maxMemory() / 2,
+            Runtime.getRuntime().maxMemory() / 5 * 2,
             Duration.ofSeconds(30),
-            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8),
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16),
             LinkPriority.FAIR_SHARE);
 
-    /** Over twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */
-    private static final long BYTES_PER_EXPANSION_PERMIT = 192L << 20;
+    /** Almost twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */
+    private static final long BYTES_PER_EXPANSION_PERMIT = 150L << 20;
 
     public EngineConfig {
         requirePositive("maxQueryMemoryBytes", maxQueryMemoryBytes);

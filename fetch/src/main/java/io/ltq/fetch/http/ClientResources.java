@@ -15,7 +15,7 @@ public final class ClientResources {
         this.config = config;
         tlsContexts = new TlsContexts(config.extraCaCertificates());
         availableBodyBytes = new AtomicLong(
-                Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 4));
+                Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));
     }
 
     /** Returns the number of connections that are open or being established. */
