@@ -84,6 +84,20 @@ enough. One run each, on a heavily oversubscribed machine:
 for fifty simultaneous hub queries, and removed: a hub takes its memory on one response, before any further request. The
 engine limits how many queries expand a large document at a time instead.
 
+## Measured
+
+Three nodes pinned to two cores each (the machine's other cores were busy), offered 70 homepages a second for 22 s after a 33 s
+warm-up, one run. They accepted 6.2 a second at a utilization of 0.76 to 0.83, with 99.997% coverage. `busy` took 14 ms at the
+median and 76 ms at p99, with the load generator on the busy cores.
+
+| ratio to the floor | median | p99 |
+| --- | --- | --- |
+| first row | 1.20 | 2.57 |
+| 90% of the rows | 1.37 | 2.01 |
+| end | 1.08 | 1.27 |
+
+The first two p99 ratios miss their bound of 1.5. `--target-utilization` trades throughput for them.
+
 ## Known limits
 
 - In a burst of a template that a node has never run, `busy` takes up to 4 s.

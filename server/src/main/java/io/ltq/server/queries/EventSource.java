@@ -16,9 +16,13 @@ import java.util.List;
 final class EventSource implements ResponsePump.Source {
     private static final String SERVER_SENT_EVENTS = "text/event-stream";
     private static final String JSON_LINES = "application/x-ndjson";
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 400;
 
     private final EventCursor cursor;
     private final boolean serverSentEvents;
+
+    /** The first result and the end are written at once, and the rows between them in batches. */
+    private volatile boolean resultSent;
 
     private EventSource(EventCursor cursor, boolean serverSentEvents) {
         this.cursor = cursor;
@@ -30,11 +34,18 @@ final class EventSource implements ResponsePump.Source {
         boolean serverSentEvents = SERVER_SENT_EVENTS.equals(
                 ContentNegotiation.selectMediaType(call.getRequest(), List.of(JSON_LINES, SERVER_SENT_EVENTS)));
         EventCursor cursor = new EventCursor(query, offset);
-        ResponsePump pump = new ResponsePump(call, new EventSource(cursor, serverSentEvents));
-        Runnable listener = pump::requestWrite;
+        EventSource source = new EventSource(cursor, serverSentEvents);
+        ResponsePump pump = new ResponsePump(call, source);
+        Runnable listener = () -> {
+            if (source.resultSent && query.getTerminalEvent() == null) {
+                pump.requestBatchedWrite();
+            } else {
+                pump.requestWrite();
+            }
+        };
         query.addListener(listener);
         Vertx vertx = call.getContext().owner();
-        long timerId = vertx.setPeriodic(EventCursor.PROGRESS_INTERVAL_MILLIS, unused -> {
+        long timerId = vertx.setPeriodic(HEARTBEAT_INTERVAL_MILLIS, unused -> {
             cursor.requestProgress();
             pump.requestWrite();
         });
@@ -52,6 +63,9 @@ final class EventSource implements ResponsePump.Source {
         QueryEvent event = cursor.pollEvent();
         if (event == null) {
             return cursor.isExhausted() ? ResponsePump.Availability.ENDED : ResponsePump.Availability.NONE_AVAILABLE;
+        }
+        if (event instanceof QueryEvent.Row || event instanceof QueryEvent.Preview) {
+            resultSent = true;
         }
         appendEvent(chunk, event);
         return ResponsePump.Availability.MORE_AVAILABLE;
