@@ -44,6 +44,10 @@ wrong. Each row adds one change (4 nodes of 2 event loops, TLS, pod delays up to
 These runs flushed a query's first 64 requests at once. That became 32 when such requests also began to skip the batching
 toward pods; the choice is not measured. Nor is the shortcut in `PermitTable` for a cluster without handovers.
 
+On 60 real machines packets cost about two of a node's four cores, and 59 connections at 10 ms send 5,900 a second. Pure
+acknowledgements are only 15% of the segments (12 nodes on loopback), so the interval is what matters. A node with more
+than 32 peers flushes every 20 ms, which by calculation halves these packets and adds about 10 ms to a fetch.
+
 ## Bodies or filtered triples
 
 Owners could parse and filter, and return triples. That was not built, only bounded: sending no body at all saves 0.7 to

@@ -50,6 +50,14 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             }
 
             @Override
+            public void setZabState(ZabState state) {
+                super.setZabState(state);
+                if (state == ZabState.BROADCAST) {
+                    LOG.info("Serving as {}", getPeerState());
+                }
+            }
+
+            @Override
             public synchronized void startLeaderElection() {
                 if (!voting) {
                     statusEndpoint.startServing(() -> readStatus(this));

@@ -13,12 +13,17 @@ final class FlushInterval {
     private static final long MIN_UNBATCHED_SPACING_NANOS =
             Duration.ofSeconds(1).toNanos() / MAX_UNBATCHED_MESSAGES_PER_SECOND;
 
-    private final long intervalNanos;
-    private final LongAdder messageCount = new LongAdder();
-    private volatile boolean batching;
+    /** Each connection costs a packet per interval, so only a node with more connections uses the longest interval. */
+    private static final int MAX_SHORT_INTERVAL_CONNECTION_COUNT = 32;
 
-    FlushInterval(Duration interval) {
-        intervalNanos = interval.toNanos();
+    private static final long SHORT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+    private final long maxIntervalNanos;
+    private final LongAdder messageCount = new LongAdder();
+    private volatile long intervalNanos;
+
+    FlushInterval(Duration maxInterval) {
+        maxIntervalNanos = maxInterval.toNanos();
     }
 
     void recordMessages(int count) {
@@ -26,11 +31,16 @@ final class FlushInterval {
     }
 
     /** Adapts to the messages recorded in the last {@code elapsedNanos}. */
-    void updateRate(long elapsedNanos) {
-        batching = messageCount.sumThenReset() * MIN_UNBATCHED_SPACING_NANOS > elapsedNanos && intervalNanos > 0;
+    void updateRate(int connectionCount, long elapsedNanos) {
+        boolean loaded = messageCount.sumThenReset() * MIN_UNBATCHED_SPACING_NANOS > elapsedNanos;
+        long loadedIntervalNanos = connectionCount > MAX_SHORT_INTERVAL_CONNECTION_COUNT
+                ? maxIntervalNanos
+                : Math.min(maxIntervalNanos, SHORT_INTERVAL_NANOS);
+        intervalNanos = loaded ? loadedIntervalNanos : 0;
     }
 
     long getDelayNanos(long nowNanos) {
-        return batching ? intervalNanos - Math.floorMod(nowNanos, intervalNanos) : 0;
+        long interval = intervalNanos;
+        return interval == 0 ? 0 : interval - Math.floorMod(nowNanos, interval);
     }
 }

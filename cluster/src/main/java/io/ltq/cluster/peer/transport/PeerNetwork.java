@@ -144,7 +144,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
                 () -> {
                     if (!closed) {
                         scheduleTick();
-                        flushInterval.updateRate(context.time().getNanos() - startNanos);
+                        flushInterval.updateRate(peers.size(), context.time().getNanos() - startNanos);
                         reconcileConnections();
                     }
                 },
