@@ -25,3 +25,5 @@ since it neither hashes nor compares; it did not, and its sparse arrays cost a q
 
 The aim is missed with 60 live queries. What remains is probably cache misses, so the next thing to try is one index per subject shared by all patterns of a star,
 measured on an otherwise idle machine.
+
+B was later replaced by a bitmap per key column, which also answers failing join lookups: see [executor-cost.md](executor-cost.md).

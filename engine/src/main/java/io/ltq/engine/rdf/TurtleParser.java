@@ -24,12 +24,14 @@ final class TurtleParser {
     private final TurtleLiteralScanner literals = new TurtleLiteralScanner(input, terms, names);
     private final PrologueCache prologues = new PrologueCache();
     private final TripleCollector collector;
+    private final PredicateCache predicates;
 
     private int anonymousNodeCount;
     private int nestingDepth;
 
     TurtleParser(TripleCollector collector) {
         this.collector = collector;
+        predicates = new PredicateCache(input, collector);
     }
 
     void parseBody(String url, byte[] body) {
@@ -41,6 +43,7 @@ final class TurtleParser {
         int previousEnd = prologues.startDocument(body);
         if (previousEnd == 0) {
             names.clearPrefixes();
+            predicates.clearEntries();
         } else {
             input.setPosition(previousEnd);
         }
@@ -74,6 +77,7 @@ final class TurtleParser {
 
     private void parsePrefixDirective(int previousEnd, boolean endsWithDot) {
         prologues.invalidatePrologue();
+        predicates.clearEntries();
         boolean isAbsolute = names.readPrefixDirective();
         if (endsWithDot) {
             input.expectToken('.');
@@ -119,9 +123,14 @@ final class TurtleParser {
         if (input.peekToken() == 'a' && names.acceptKeyword("a", false)) {
             return collector.findPredicate(RDF_TYPE, 0, RDF_TYPE.length);
         }
+        int cachedPredicate = predicates.acceptPredicate();
+        if (cachedPredicate != PredicateCache.MISS) {
+            return cachedPredicate;
+        }
         int start = terms.getSize();
         names.readIri();
         int predicate = collector.findPredicate(terms.getArray(), start, terms.getSize() - start);
+        predicates.addPredicate(predicate, terms.getSize() - start);
         popTerm(start);
         return predicate;
     }

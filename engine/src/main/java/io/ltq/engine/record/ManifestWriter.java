@@ -3,8 +3,10 @@ package io.ltq.engine.record;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 
 /**
@@ -23,10 +25,13 @@ public final class ManifestWriter {
     static final int FLAG_BITS = 2;
     static final int NO_SUPPLIER = -1;
 
+    private static final int PREFETCH_COUNT = 64;
+
     private final DocumentTable documents;
     private final TermDictionary dictionary;
     private final ByteWriter output = new ByteWriter();
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
+    private final Prefetcher prefetcher = new Prefetcher();
     private int nextIndex;
     private int previousUrlTerm = NONE;
     private int previousSupplierIndex = NO_SUPPLIER;
@@ -39,6 +44,9 @@ public final class ManifestWriter {
     /** Encodes at most {@code maxCount} more documents, which must have outcomes, and returns whether any remain. */
     public boolean writeEntries(int maxCount) {
         for (int count = 0; count < maxCount && nextIndex < documents.getSize(); count++) {
+            if (nextIndex % PREFETCH_COUNT == 0) {
+                prefetchEntries();
+            }
             writeEntry(documents.getDocument(nextIndex++));
         }
         return nextIndex < documents.getSize();
@@ -46,6 +54,16 @@ public final class ManifestWriter {
 
     public byte[] takeManifest() {
         return output.takeBytes();
+    }
+
+    private void prefetchEntries() {
+        for (int index = nextIndex; index < Math.min(nextIndex + PREFETCH_COUNT, documents.getSize()); index++) {
+            Document document = documents.getDocument(index);
+            dictionary.prefetchTerm(document.getUrlTerm());
+            if (document.getOutcome() instanceof DocumentOutcome.Read read) {
+                prefetcher.consumeValue((int) read.fetchedAtMillis());
+            }
+        }
     }
 
     private void writeEntry(Document document) {

@@ -21,6 +21,7 @@ class ParserReuseTest {
             "@base <https://base.test/>.",
             "# comment\n",
             " a:s a:p <o> . ",
+            " a:s a:predicate1 1; a:predicate2 2; a:p<o> ; <p> 3; a:predicateOfOver16Bytes 4 . ",
             " b:s b:p (1 [a:p 2]) . ");
 
     @Test

@@ -1,0 +1,48 @@
+# The executor's cost per document
+
+## Problem
+One query alone cost 7-9 µs per document. On a loaded 4-core VM the same code took 23 µs of the node's 58. The profile put the
+difference on trivial reads: `FairShareFrontier.findTier`, which follows about four pointers, had 2.8% of the node, hash buckets of
+joins had 6.4% and dictionary slots 3.6%. Dozens of live queries hold some 200 MB, and I/O runs between two slices of a query,
+so nearly every first access misses the caches. The cost is the number of *dependent* misses.
+
+## Method
+`InterleavedHomepagesBenchmark` runs 50 homepages of the reference world on one thread, about 40 at a time. Responses arrive every
+simulated millisecond, with an 8 MB sweep in between. It reports thread CPU time, without the collector's threads and the fetch layer.
+JDK 25, AMD EPYC, the sixth run in each of three processes. The seven variants ran side by side on eight reserved cores while the other
+24 were saturated, so the spread is wide. Each row includes the rows above it.
+
+| Change | µs per document | Log records | Peak MB (estimated) |
+| --- | --- | --- | --- |
+| Start | 18.7, 20.9, 16.4 | 8,032 | 226 |
+| 1. A bitmap per key column answers failing join lookups; rows are hashed only when one passes | 11.9, 17.9, 11.2 | 8,032 | 220 |
+| 2. The supplier tree is built only when a hub appears | 14.8, 13.2, 14.7 | 8,032 | 220 |
+| 3. The parser reuses the prologue and scans by words | 12.5, 18.1, 17.9 | 8,032 | 220 |
+| 4. Responses and row commits are batched (`BatchPacer`) | 10.7, 12.7, 12.8 | 1,333 | 220 |
+| 5. Array queue; 32 responses and their terms are prefetched together | 9.7, 11.8, 9.7 | 1,333 | 220 |
+| 6. A URL shares its IRI's bytes, hashes are inline, slots fill to 2/3 | 9.7, 10.4, 9.4 | 1,333 | 198 |
+
+These runs do not separate changes 1 to 3. One earlier round, less warmed up, gave 24.2, 24.1, 20.4, 18.4 and 15.3 µs for the first five rows.
+In profiles of a local cluster the frontier fell from 1.4% to 0.1%, and join state only from 2.6% to 2.1%: successful lookups still miss.
+Two later changes, the predicate cache and prefetching in `ManifestWriter`, cut their own samples by 17% and 16% and the total by 6% (two runs each).
+
+On a local cluster of three nodes at 3 queries/s, slices took 17.0 µs per document before and 12.6 µs after change 6, routing of requests
+included. That is one run each on an oversubscribed machine, and less than the benchmark's halving. Both runs passed `ltq verify`; neither met the latency bounds.
+
+## Batching and latency
+Nothing waits until the query has a row or a preview. After that a response waits for at most 1/64 of the query's age or 20 ms, and only
+while 64 requests are open, so the last hops are immediate. A row waits for at most 1/24 of the age or 50 ms. Fractions of the age were
+chosen over fixed intervals because latency is judged relative to a floor, and a fast query should not pay a slow query's interval.
+
+## Long slices
+A stack sampler on a query through 200,000 links found two slices far above the 1 ms aim: encoding the hub's pin (18-20 ms) and building one join
+index (13-19 ms). Both can now be suspended. The longest remaining slices take 4-8 ms: resizing a hash table, sorting the hub's edges and copying
+the manifest. The index of an OPTIONAL or EXISTS is still built in one call. Queries have no priorities; they take turns by slice.
+
+## What did not help
+- The compiler's share is not a deoptimization loop: a compilation log showed 175 traps in all, at most seven per method and reason. C2 inlines
+  the same operators into each enclosing method as it becomes hot, in units of 30-40 KB. `-XX:InlineSmallCode=1000` cut C2's CPU time
+  by 30% with no measurable slowdown; `-XX:MaxInlineLevel=6` changed nothing (two runs each).
+- Samples right after short array copies suggested stalls behind AVX-512 masked stores. `-XX:UseAVX=2` and
+  `-XX:ArrayOperationPartialInlineSize=0` each lowered the parser's best time by about 5%, too little to explain them.
+- Allocation stayed at 2.2 KB per document. Change 6 saves memory but no measurable time on the query's thread; its effect on pauses was not measured.

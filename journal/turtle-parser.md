@@ -1,0 +1,39 @@
+# A Turtle parser of our own
+
+## Problem
+A document may cost 25-50 µs in total, fetching included. Jena's parser takes more than that by default, and most of it when tuned.
+
+## Options
+`ParserBenchmark`: JDK 25, one thread's CPU time, three alternating rounds after eight for warm-up, on reserved cores of an otherwise saturated machine.
+All three variants count the same number of triples. Jena's are only counted; the engine also interns every term, which Jena's output would still need.
+
+| Parser | 18,485 simulated documents of 1,053 bytes: µs each | KB allocated | The hub, 9.4 MB: ms | MB allocated |
+| --- | --- | --- | --- | --- |
+| Jena `RDFParser` with defaults | 100, 99, 107 | 388 | 702, 845, 862 | 416 |
+| Jena `LangTurtle`: one reused profile, no checking, IRIs parsed only to resolve them | 21.7, 16.1, 23.6 | 15.9 | 109, 101, 111 | 57 |
+| `engine.rdf`, keeping all triples | 7.0, 7.1, 4.7 | 0.9 | 30, 52, 53 | 36 |
+
+A query keeps only the predicates that it uses. With ten predicates of the homepage, the best of 150 passes took 2.1-2.4 µs per document in five of six processes.
+
+## Decision
+Turtle and N-Triples go from bytes to term ids without a `String` or a `Node`, and a dropped triple is validated but not interned. Jena's tokenizer
+allows neither. All other formats stay with Jena.
+
+The price is a grammar to maintain. `TurtleConformanceTest` runs the W3C suite, `TurtleFuzzTest` compares with Jena, and `ParserReuseTest`
+checks that the state kept between documents changes no result.
+
+## Tuning
+Best pass of each process, in µs per document, with the predicate filter.
+
+| Change | µs |
+| --- | --- |
+| Byte loops | 3.04, 3.10, 3.13 |
+| Strings and IRI delimiters are searched eight bytes at a time; a repeated block of absolute `@prefix` directives is skipped by one comparison | 2.49, 2.63, 2.93 |
+| Terms are interned in batches | 2.70, 2.73, 3.00 |
+| Prefixed predicates are cached by their spelling (six processes; 2.42-2.80 without it in the same round) | 2.08-2.43, once 3.12 |
+
+Batched interning copies each term once more, and so costs a little here, where the caches are warm and a batch is one document. It is kept for
+the cold case in [executor-cost.md](executor-cost.md).
+
+The simulator gives nearly all documents the same prologue, which is the best case for both caches. Where consecutive documents declare different prefixes, both miss and are
+refilled; that case was not measured.
