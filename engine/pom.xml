@@ -32,5 +32,10 @@
       <artifactId>ltq-simulator</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -14,7 +14,7 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Random webs, queries, rules, arrival orders and crashes, against ARQ and a naive closure of the rule. */
+/** Random webs, queries, rules, arrival orders and crashes, against ARQ and an independent closure of the rule. */
 class RandomizedExecutionTest {
     @Test
     void matchesOraclesWithoutCrash() {

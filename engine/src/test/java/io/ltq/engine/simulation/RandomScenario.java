@@ -14,9 +14,18 @@ import java.util.stream.Collectors;
 public final class RandomScenario {
     private static final int DOCUMENT_COUNT = 14;
     private static final List<String> PREDICATES = List.of(":p", ":q", ":r");
+    private static final List<String> SOLID_PREDICATES = List.of(
+            "ldp:contains",
+            "<http://www.w3.org/ns/pim/space#storage>",
+            "<http://www.w3.org/2000/01/rdf-schema#seeAlso>",
+            "<http://www.w3.org/ns/solid/terms#publicTypeIndex>",
+            "<http://www.w3.org/ns/solid/terms#privateTypeIndex>",
+            "<http://www.w3.org/ns/solid/terms#instance>",
+            "<http://www.w3.org/ns/solid/terms#instanceContainer>");
 
     /** Each P is replaced by a random predicate and each W by a random path. */
     private static final List<String> QUERY_TEMPLATES = List.of(
+            "select * { ?a :value ?v }",
             "select * { <d0> P ?a . ?a P ?b . ?b P ?c }",
             "select * { <d0> P ?a . ?b P ?a . ?b :value ?v }",
             "select * { <d0> P ?a . ?a P ?b . ?b P ?c . ?c P ?a }",
@@ -76,11 +85,12 @@ public final class RandomScenario {
     private Reachability generateRule() {
         List<String> within =
                 random.nextInt(6) == 0 ? List.of(SimulatedWeb.ORIGIN + "d1", SimulatedWeb.ORIGIN + "d2") : null;
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(12)) {
             case 0, 1, 2 -> new Reachability(Reachability.Rule.PATH, generatePath(3), within);
             case 3 -> new Reachability(Reachability.Rule.MATCH, null, within);
             case 4 ->
                 new Reachability(random.nextInt(4) == 0 ? Reachability.Rule.NONE : Reachability.Rule.ALL, null, within);
+            case 5, 6 -> new Reachability(Reachability.Rule.SOLID, null, within);
             default -> new Reachability(Reachability.Rule.QUERY, null, within);
         };
     }
@@ -113,16 +123,20 @@ public final class RandomScenario {
     private String generateTriples(String path) {
         StringBuilder turtle =
                 new StringBuilder(random.nextInt(10) == 0 ? "#".repeat(IndexedDocument.MIN_BODY_BYTES) : "");
-        for (int count = 6 + random.nextInt(14); count > 0; count--) {
+        for (int count = 8 + random.nextInt(16); count > 0; count--) {
             turtle.append('\n')
                     .append(random.nextInt(3) == 0 ? generateTerm() : "<" + path + ">")
                     .append(
                             random.nextInt(4) == 0
                                     ? " :value " + random.nextInt(9)
-                                    : " " + chooseElement(PREDICATES) + " " + generateTerm())
+                                    : " " + generatePredicate() + " " + generateTerm())
                     .append(" .");
         }
         return turtle.toString();
+    }
+
+    private String generatePredicate() {
+        return chooseElement(random.nextInt(5) == 0 ? SOLID_PREDICATES : PREDICATES);
     }
 
     private String generateTerm() {

@@ -98,7 +98,7 @@ public final class Simulation {
     /** Runs the only running query to its end, and verifies its answer and that it released its resources. */
     public QueryHandle finishQuery(QueryHandle query) {
         awaitResult(query.getStopFuture());
-        AnswerVerifier.verifyAnswer(query, web);
+        AnswerAssertions.assertVerified(query, web);
         assertThat(web.getOpenSessionCount()).isZero();
         assertThat(engine.getStatistics().getRunningQueryCount()).isZero();
         assertThat(engine.getStatistics().getRetainedBytes()).isZero();
