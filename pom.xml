@@ -24,6 +24,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples</module>
     <module>system-tests</module>
   </modules>
 

@@ -15,5 +15,10 @@
       <groupId>io.ltq</groupId>
       <artifactId>ltq-fetch</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

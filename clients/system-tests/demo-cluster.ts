@@ -34,13 +34,11 @@ export async function startDemoCluster(): Promise<DemoCluster> {
   });
   const [, consoleUrl = "", dataDirectory = ""] = await waitForOutput(demo, /(http\S+#token=\S+).*--data-dir (.+?)\n/s);
   const readDataFile = async (name: string) => (await readFile(join(dataDirectory, name), "utf8")).trim();
-  const userToken = await readDataFile("homepage.token");
-  await pinUserPodHealth(userToken);
   return {
     consoleUrl,
     dataDirectory,
     nodes: (JSON.parse(await readDataFile("cluster.json")) as Pick<DemoCluster, "nodes">).nodes,
-    userToken,
+    userToken: await readDataFile("homepage.token"),
     operatorToken: await readDataFile("operator-token"),
   };
 }
@@ -63,15 +61,6 @@ export async function allowOrigin(cluster: DemoCluster, origin: string): Promise
       await scheduler.wait(100);
     }
   }
-}
-
-/** The simulator selects other failing pods every minute, and a homepage is empty while the user's own pod fails. */
-async function pinUserPodHealth(userToken: string): Promise<void> {
-  const payload = Buffer.from(userToken.split(".")[1] ?? "", "base64url").toString();
-  const claims = JSON.parse(payload) as { iss: string; webid: string };
-  const body = JSON.stringify({ pod: Number(/\/u(\d+)\//.exec(claims.webid)?.[1]), health: "working" });
-  const response = await fetch(new URL("/health", claims.iss), { method: "PUT", body });
-  assert.ok(response.ok, await response.text());
 }
 
 function waitForOutput(child: ChildProcessByStdio<null, null, Readable>, pattern: RegExp): Promise<RegExpExecArray> {

@@ -68,6 +68,8 @@ export interface AcceptedEvent {
   id: string;
   form: "select" | "ask" | "construct" | "describe";
   variables: string[];
+  /** Whether the query has ORDER BY. If not, every row's rank equals its offset. */
+  ordered: boolean;
   seeds: string[];
   reachability: Reachability;
 }

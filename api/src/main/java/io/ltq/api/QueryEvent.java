@@ -16,8 +16,18 @@ import java.util.Map;
     @JsonSubTypes.Type(value = QueryEvent.Failure.class, name = "error")
 })
 public sealed interface QueryEvent {
-    /** Opens every stream, with the seeds and the rule in effect. */
-    record Accepted(String id, QueryForm form, List<String> variables, List<String> seeds, Reachability reachability)
+    /**
+     * Opens every stream, with the seeds and the rule in effect.
+     *
+     * @param ordered whether the query has ORDER BY; if not, every row's rank equals its offset
+     */
+    record Accepted(
+            String id,
+            QueryForm form,
+            List<String> variables,
+            boolean ordered,
+            List<String> seeds,
+            Reachability reachability)
             implements QueryEvent {}
 
     /** A final row; {@code rank} is the index at which to insert it into the list of the earlier rows. */

@@ -101,7 +101,9 @@ public final class ReferenceEngine {
         QueryEvent.End end = createEnd(rows.size());
         List<TimedEvent> events = new ArrayList<>();
         events.add(new TimedEvent(
-                10, new QueryEvent.Accepted("q1", QueryForm.SELECT, query.getResultVars(), seeds, RULE)));
+                10,
+                new QueryEvent.Accepted(
+                        "q1", QueryForm.SELECT, query.getResultVars(), query.hasOrderBy(), seeds, RULE)));
         events.add(new TimedEvent(1_000, new QueryEvent.Preview(bindings.subList(0, 1))));
         rows.forEach(row -> events.add(new TimedEvent(END_MILLIS, row)));
         events.add(new TimedEvent(END_MILLIS, end));

@@ -103,7 +103,7 @@ final class DemoCommand implements Callable<Integer> {
     private static boolean renderHomepage(World world, LtqClient client, WorkloadQuery homepage) {
         System.err.println("The homepage of " + homepage.seed() + ", as its rows are found:");
         EventPrinter printer = new EventPrinter(
-                new TablePrinter(System.out, true, Terminal.getWidth()), System.err, Terminal.isInteractive());
+                new TablePrinter(System.out, true, Terminal.getWidth()), System.err, Terminal.isStandardError());
         QueryRecord.Submission submission = new QueryRecord.Submission(
                 homepage.viewer(), homepage.shape(), System.currentTimeMillis(), homepage.toRequest());
         QueryRecord record = QueryRecorder.recordQuery(client, submission, true, printer::printEvent);

@@ -10,6 +10,7 @@ import io.ltq.cli.query.QueryCommand;
 import io.ltq.cluster.coordinator.CoordinatorCommand;
 import io.ltq.server.NodeCommand;
 import io.ltq.simulator.SimulateCommand;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class
         })
 public final class LtqCommand {
+
     @Option(
             names = SettingsProvider.CONFIG_OPTION,
             paramLabel = "FILE",
@@ -55,20 +57,33 @@ public final class LtqCommand {
         System.exit(createCommandLine(System.getenv()).execute(arguments));
     }
 
-    static CommandLine createCommandLine(Map<String, String> environment) {
+    /** Creates the parser of all commands, which reads {@code LTQ_} variables from {@code environment}. */
+    public static CommandLine createCommandLine(Map<String, String> environment) {
         return new CommandLine(new LtqCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .registerConverter(URI.class, LtqCommand::parseHttpUrl)
                 .setDefaultValueProvider(new SettingsProvider(environment))
                 .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
+    }
+
+    private static URI parseHttpUrl(String text) {
+        if (!text.matches("(?i)https?://.+")) {
+            throw new CommandLine.TypeConversionException("'" + text + "' must start with http:// or https://");
+        }
+        return URI.create(text);
     }
 
     private static int reportUsageError(CommandLine.ParameterException exception) {
         CommandLine command = exception.getCommandLine();
         command.getErr().println("ltq: " + exception.getMessage());
         CommandLine.UnmatchedArgumentException.printSuggestions(exception, command.getErr());
-        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        if (command.getCommand() instanceof LtqCommand || command.getCommand() instanceof ClusterCommand) {
+            command.usage(command.getErr());
+        } else {
+            command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        }
         return ExitCodes.INVALID_INPUT;
     }
 

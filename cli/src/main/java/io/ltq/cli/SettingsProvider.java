@@ -16,6 +16,7 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /**
  * Supplies the value of an option that the command line omits: {@code --pod-pattern} from the environment variable
@@ -33,9 +34,25 @@ final class SettingsProvider implements IDefaultValueProvider {
 
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
-        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+        if (!(argument instanceof OptionSpec option)
+                || option.usageHelp()
+                || option.versionHelp()
+                || isGivenFlag(option)) {
             return null;
         }
+        String value = findValue(option);
+        return value == null || option.splitRegex().isEmpty() ? value : value.replaceAll("\\s*,\\s*", ",");
+    }
+
+    /** Picocli sets a given flag to the opposite of its default, so a default of true would turn the flag off. */
+    private static boolean isGivenFlag(OptionSpec option) {
+        ParseResult parseResult = option.command().commandLine().getParseResult();
+        return option.typeInfo().isBoolean()
+                && parseResult != null
+                && parseResult.originalArgs().contains(option.longestName());
+    }
+
+    private @Nullable String findValue(OptionSpec option) {
         String value = findInEnvironment(option.longestName());
         CommandSpec command = option.command();
         Path file = findConfigFile(command.root());
@@ -58,7 +75,8 @@ final class SettingsProvider implements IDefaultValueProvider {
     private @Nullable String findInEnvironment(String optionName) {
         String value = environment.get(
                 "LTQ_" + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT));
-        return value == null || value.isEmpty() ? null : value;
+        // For a service named ltq, Kubernetes sets LTQ_PORT=tcp://ADDRESS:PORT in every container of the namespace.
+        return value == null || value.isEmpty() || value.startsWith("tcp://") ? null : value;
     }
 
     private @Nullable Path findConfigFile(CommandSpec root) {
@@ -81,7 +99,7 @@ final class SettingsProvider implements IDefaultValueProvider {
                 }
                 if (!value.toString().isBlank()) {
                     settings.computeIfAbsent(optionName, unused -> new ArrayList<>())
-                            .add(value.toString().strip().replaceAll("\\s*,\\s*", ","));
+                            .add(value.toString().strip());
                 }
                 return null;
             }

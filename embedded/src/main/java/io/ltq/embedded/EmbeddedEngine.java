@@ -1,9 +1,11 @@
 package io.ltq.embedded;
 
 import io.ltq.api.LtqException;
+import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.Caller;
 import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.QueryLog;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queries in this process, with the executor and pod fetcher of a cluster node. Thread-safe. Share one instance:
@@ -42,18 +45,25 @@ public final class EmbeddedEngine implements AutoCloseable {
     private final PodFetcher fetcher;
     private final QueryEngine engine;
     private final Set<QueryHandle> runningQueries = ConcurrentHashMap.newKeySet();
+    private boolean closed;
 
     /** Creates an engine that reads public HTTPS origins and sends no bearer token. */
     public EmbeddedEngine() {
-        this(
-                new FetchPolicy(List.of(), List.of(), List.of(), List.of(), false),
-                FetchConfig.DEFAULT,
-                EngineConfig.DEFAULT);
+        this(new FetchPolicy(List.of(), List.of(), List.of(), List.of(), false));
+    }
+
+    public EmbeddedEngine(FetchPolicy policy) {
+        this(policy, FetchConfig.DEFAULT, EngineConfig.DEFAULT);
     }
 
     public EmbeddedEngine(FetchPolicy policy, FetchConfig fetchConfig, EngineConfig engineConfig) {
         eventLoops = Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
-        fetcher = new PodFetcher(fetchConfig, () -> policy, SendAuthority.EXCLUSIVE, eventLoops, TimeSource.SYSTEM);
+        try {
+            fetcher = new PodFetcher(fetchConfig, () -> policy, SendAuthority.EXCLUSIVE, eventLoops, TimeSource.SYSTEM);
+        } catch (RuntimeException e) {
+            stopEventLoops();
+            throw e;
+        }
         engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, ForkJoinPool.commonPool());
     }
 
@@ -61,15 +71,23 @@ public final class EmbeddedEngine implements AutoCloseable {
      * Starts a query, which is anonymous unless {@code request} has a {@code podCredential}.
      *
      * @throws LtqException if the request is invalid or unsupported
+     * @throws IllegalStateException if the engine is closed
      */
     public EmbeddedQuery submitQuery(QueryRequest request) throws LtqException {
         if (request.podCredential() != null) {
             CredentialRegistry.validateCredential(request.podCredential());
         }
+        return startQuery(engine.prepareQuery(request), request.podCredential());
+    }
+
+    private synchronized EmbeddedQuery startQuery(PreparedQuery preparedQuery, @Nullable PodCredential credential) {
+        if (closed) {
+            throw new IllegalStateException("the engine is closed");
+        }
         String id = UUID.randomUUID().toString();
         // Nothing here says which queries share a user, so each is a user of its own.
-        Caller caller = new Caller(id, request.podCredential());
-        QueryHandle query = engine.startQuery(engine.prepareQuery(request), id, caller, new DiscardingLog())
+        Caller caller = new Caller(id, credential);
+        QueryHandle query = engine.startQuery(preparedQuery, id, caller, new DiscardingLog())
                 .join();
         runningQueries.add(query);
         query.getStopFuture().thenRun(() -> runningQueries.remove(query));
@@ -78,10 +96,18 @@ public final class EmbeddedEngine implements AutoCloseable {
 
     /** Cancels the running queries, whose streams then end as partial, and stops the engine's threads. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         runningQueries.forEach(QueryHandle::cancelQuery);
         runningQueries.forEach(query -> query.getStopFuture().join());
         fetcher.close();
+        stopEventLoops();
+    }
+
+    private void stopEventLoops() {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 

@@ -28,9 +28,8 @@ public enum FetchCounter {
         this.description = description;
     }
 
-    /** Returns the name in snake case, without a prefix. */
     public String getMetricName() {
-        return name().toLowerCase(Locale.ROOT);
+        return "ltq_fetch_" + name().toLowerCase(Locale.ROOT);
     }
 
     public String getDescription() {

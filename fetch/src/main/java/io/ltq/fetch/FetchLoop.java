@@ -11,7 +11,6 @@ import io.ltq.fetch.http.PodHttpClient;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.PodScheduler;
-import io.ltq.fetch.schedule.RunningClock;
 import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;

@@ -72,10 +72,10 @@ final class QueryService implements AutoCloseable {
     /** Stops the running queries, so that their clients resume them on another node. */
     void abandonQueries(String reason) {
         for (QueryHandle query : localQueries.listRunningQueries()) {
-            LOG.warn(
-                    "Abandoning a query: query_id={} reason={}",
-                    query.getAccepted().id(),
-                    reason);
+            LOG.atWarn()
+                    .addKeyValue("query_id", query.getAccepted().id())
+                    .addKeyValue("reason", reason)
+                    .log("Abandoning a query");
             query.abandonQuery();
         }
     }

@@ -1,6 +1,7 @@
 package io.ltq.cli.output;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.WireNamed;
 import java.io.PrintStream;
@@ -60,7 +61,7 @@ public final class EventPrinter {
             status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
         }
         end.unreadSeeds().forEach(seed -> status.println("The seed " + Terminal.escapeText(seed) + " was not read."));
-        if (end.rowCount() == 0) {
+        if (end.rowCount() == 0 && end.counts().getOrDefault(Outcome.READ, 0) > 0) {
             end.unmatchedPatterns()
                     .forEach(pattern -> status.println("No triple matched " + Terminal.escapeText(pattern)));
         }

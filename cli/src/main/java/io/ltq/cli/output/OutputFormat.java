@@ -1,10 +1,17 @@
 package io.ltq.cli.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryForm;
+import io.ltq.api.RdfTerm;
 import io.ltq.server.sparql.ResultWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sys.JenaSystem;
@@ -19,21 +26,22 @@ public enum OutputFormat {
     JSON,
     XML,
     CSV,
+    /** CSV in which no cell is a formula. It changes such values, which the standard format must not. */
+    SPREADSHEET,
     TSV,
     TURTLE,
     NTRIPLES;
 
-    /**
-     * Creates the printer for one query.
-     *
-     * @param arrivesInFinalOrder whether each row's rank will equal its offset
-     */
-    public ResultPrinter createPrinter(QueryEvent.Accepted accepted, boolean arrivesInFinalOrder, PrintStream output) {
+    /** Matches the start of what a spreadsheet would evaluate; a signed number is not a formula. */
+    private static final Pattern FORMULA_START = Pattern.compile("(?![+-][\\d.]+([eE][+-]?\\d+)?\\z)\\s*[=+@-]");
+
+    public ResultPrinter createPrinter(QueryEvent.Accepted accepted, PrintStream output) {
         if (this == NDJSON) {
-            return event -> output.println(Json.MAPPER.valueToTree(event).toString());
+            return event -> output.println(Terminal.escapeForStandardOutput(
+                    Json.MAPPER.valueToTree(event).toString()));
         }
-        if (this == TABLE || (this == AUTO && Terminal.isInteractive())) {
-            return new TablePrinter(output, arrivesInFinalOrder, Terminal.getWidth());
+        if (this == TABLE || (this == AUTO && Terminal.isStandardOutput())) {
+            return new TablePrinter(output, !accepted.ordered(), Terminal.getWidth());
         }
         JenaSystem.init();
         Lang language = accepted.form() == QueryForm.SELECT || accepted.form() == QueryForm.ASK
@@ -44,20 +52,35 @@ public enum OutputFormat {
             if (event instanceof QueryEvent.Row row) {
                 rows.addRow(row);
             } else if (event instanceof QueryEvent.End) {
-                ResultWriter.writeResults(accepted, rows.streamRows(), language, output);
+                ByteArrayOutputStream results = new ByteArrayOutputStream();
+                ResultWriter.writeResults(
+                        accepted,
+                        this == SPREADSHEET ? rows.streamRows().map(OutputFormat::quoteFormulas) : rows.streamRows(),
+                        language,
+                        results);
+                output.print(Terminal.escapeForStandardOutput(results.toString(UTF_8)));
             }
         };
+    }
+
+    private static Map<String, RdfTerm> quoteFormulas(Map<String, RdfTerm> row) {
+        Map<String, RdfTerm> quotedRow = new HashMap<>(row);
+        quotedRow.replaceAll(
+                (variable, term) -> FORMULA_START.matcher(term.value()).lookingAt()
+                        ? RdfTerm.ofLiteral("'" + term.value(), null, null)
+                        : term);
+        return quotedRow;
     }
 
     private Lang selectResultLanguage() {
         return switch (this) {
             case AUTO, JSON -> ResultSetLang.RS_JSON;
             case XML -> ResultSetLang.RS_XML;
-            case CSV -> ResultSetLang.RS_CSV;
+            case CSV, SPREADSHEET -> ResultSetLang.RS_CSV;
             case TSV -> ResultSetLang.RS_TSV;
             default ->
                 throw new IllegalArgumentException(
-                        "for SELECT and ASK, --format must be table, ndjson, json, xml, csv or tsv");
+                        "for SELECT and ASK, --format must be table, ndjson, json, xml, csv, spreadsheet or tsv");
         };
     }
 

@@ -1,9 +1,12 @@
 package io.ltq.cli.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.Json;
 import io.ltq.api.Manifest;
 import io.ltq.api.Outcome;
 import io.ltq.cli.ExitCodes;
+import io.ltq.cli.output.Terminal;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +42,8 @@ public final class ManifestCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Manifest manifest = serverOptions.createClient().getManifest(id, outcome, urlPrefix);
-        System.out.write(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
+        String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest);
+        System.out.write(Terminal.escapeForStandardOutput(json).getBytes(UTF_8));
         System.out.println();
         return System.out.checkError() ? ExitCodes.ERROR : ExitCodes.SUCCESS;
     }

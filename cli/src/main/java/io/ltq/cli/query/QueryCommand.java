@@ -22,7 +22,6 @@ import io.ltq.fetch.FetchOptions;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -59,7 +58,7 @@ public final class QueryCommand implements Callable<Integer> {
             names = "--format",
             paramLabel = "FORMAT",
             description =
-                    "table, ndjson (the event stream), json, xml, csv, tsv, turtle or ntriples (default: table on a terminal, else json or turtle).")
+                    "table, ndjson (the event stream), json, xml, csv, spreadsheet (csv without formulas), tsv, turtle or ntriples (default: table on a terminal, else json or turtle).")
     private OutputFormat format = OutputFormat.AUTO;
 
     @Option(names = "--manifest", paramLabel = "FILE", description = "Write the manifest to this JSON file.")
@@ -78,41 +77,36 @@ public final class QueryCommand implements Callable<Integer> {
 
     /** A started query, wherever it runs. */
     private record Execution(
-            QueryStream events,
-            boolean arrivesInFinalOrder,
-            Function<String, Manifest> manifestById,
-            Function<String, String> explanationById) {}
+            QueryStream events, Function<String, Manifest> manifestById, Function<String, String> explanationById) {}
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         PodCredential credential = requestOptions.readCredential();
         return serverOptions.hasServers() || resumedId != null ? runOnCluster(credential) : runEmbedded(credential);
     }
 
-    private int runEmbedded(@Nullable PodCredential credential) throws IOException {
+    private int runEmbedded(@Nullable PodCredential credential) {
         String token = serverOptions.readToken();
         QueryRequest request = requestOptions.createRequest(
                 credential == null && token != null ? new PodCredential.Bearer(token) : credential);
         try (EmbeddedEngine engine =
                 new EmbeddedEngine(fetchOptions.toPolicy(), fetchOptions.toConfig(), EngineConfig.DEFAULT)) {
             EmbeddedQuery query = engine.submitQuery(request);
-            return printExecution(new Execution(
-                    query, arrivesInFinalOrder(request), id -> query.getManifest(), id -> query.getExplanation()));
+            return printExecution(new Execution(query, id -> query.getManifest(), id -> query.getExplanation()));
         }
     }
 
-    private int runOnCluster(@Nullable PodCredential credential) throws IOException {
+    private int runOnCluster(@Nullable PodCredential credential) {
         rejectFetchOptions();
         LtqClient client = serverOptions.createClient();
         Function<String, String> explanationById =
                 id -> Objects.requireNonNullElse(client.getStatus(id).explanation(), "");
         if (resumedId != null) {
-            return printExecution(new Execution(
-                    client.resumeQuery(resumedId, 0, credential), false, client::getManifest, explanationById));
+            return printExecution(
+                    new Execution(client.resumeQuery(resumedId, 0, credential), client::getManifest, explanationById));
         }
         QueryRequest request = requestOptions.createRequest(credential);
-        return printExecution(new Execution(
-                client.submitQuery(request), arrivesInFinalOrder(request), client::getManifest, explanationById));
+        return printExecution(new Execution(client.submitQuery(request), client::getManifest, explanationById));
     }
 
     private void rejectFetchOptions() {
@@ -126,17 +120,15 @@ public final class QueryCommand implements Callable<Integer> {
         }
     }
 
-    private int printExecution(Execution execution) throws IOException {
+    private int printExecution(Execution execution) {
         PrintStream output = new PrintStream(System.out, true, UTF_8);
         try (QueryStream events = execution.events()) {
             QueryEvent.Accepted accepted = (QueryEvent.Accepted) Objects.requireNonNull(events.readEvent());
             if (serverOptions.hasServers()) {
                 System.err.println("Query " + Terminal.escapeText(accepted.id()));
             }
-            EventPrinter printer = new EventPrinter(
-                    format.createPrinter(accepted, execution.arrivesInFinalOrder(), output),
-                    System.err,
-                    Terminal.isInteractive());
+            EventPrinter printer =
+                    new EventPrinter(format.createPrinter(accepted, output), System.err, Terminal.isStandardError());
             printer.printEvent(accepted);
             for (QueryEvent event : events) {
                 printer.printEvent(event);
@@ -152,7 +144,7 @@ public final class QueryCommand implements Callable<Integer> {
         throw new IllegalStateException("the event stream stopped before the query's end");
     }
 
-    private int reportEnd(Execution execution, QueryEvent.Accepted accepted, QueryEvent.End end) throws IOException {
+    private int reportEnd(Execution execution, QueryEvent.Accepted accepted, QueryEvent.End end) {
         Supplier<Manifest> manifest = () -> execution.manifestById().apply(accepted.id());
         Advice.listSuggestions(accepted, end, manifest, serverOptions.hasServers())
                 .forEach(System.err::println);
@@ -160,13 +152,16 @@ public final class QueryCommand implements Callable<Integer> {
             System.err.println(Terminal.escapeLines(execution.explanationById().apply(accepted.id())));
         }
         if (manifestFile != null) {
-            Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(manifestFile.toFile(), manifest.get());
+            writeManifest(manifestFile, manifest.get());
         }
         return end.status() == Completeness.COMPLETE ? ExitCodes.SUCCESS : ExitCodes.PARTIAL;
     }
 
-    /** Errs toward false, which only makes a table wait for the end. */
-    private static boolean arrivesInFinalOrder(QueryRequest request) {
-        return !request.query().toLowerCase(Locale.ROOT).contains("order");
+    private static void writeManifest(Path file, Manifest manifest) {
+        try {
+            Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), manifest);
+        } catch (IOException e) {
+            throw new IllegalStateException("cannot write --manifest: " + e.getMessage(), e);
+        }
     }
 }

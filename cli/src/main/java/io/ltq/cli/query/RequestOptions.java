@@ -7,8 +7,10 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.cli.TextFiles;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,6 +25,12 @@ final class RequestOptions {
             paramLabel = "FILE",
             description = "Read the query from a file; - is standard input.")
     private @Nullable Path queryFile;
+
+    @Option(
+            names = "--base",
+            paramLabel = "IRI",
+            description = "Resolve the query's relative IRIs, such as <#me>, against this.")
+    private @Nullable URI base;
 
     @Option(
             names = "--seed",
@@ -80,7 +88,9 @@ final class RequestOptions {
     private @Nullable Path credentialFile;
 
     QueryRequest createRequest(@Nullable PodCredential credential) {
-        return QueryRequest.newBuilder(readQuery())
+        // No line break follows, so that syntax errors keep their line numbers.
+        String prologue = base == null ? "" : "BASE <" + base + "> ";
+        return QueryRequest.newBuilder(prologue + readQuery())
                 .setSeeds(seeds)
                 .setReachability(
                         rule == null && path == null && within == null ? null : new Reachability(rule, path, within))
@@ -98,14 +108,16 @@ final class RequestOptions {
         if (credentialFile == null) {
             return null;
         }
+        String expectation =
+                credentialFile + " must hold a JSON object whose \"type\" is bearer, dpop or client_credentials";
         try {
-            return Json.MAPPER.readValue(TextFiles.readText(credentialFile), PodCredential.class);
+            return Optional.ofNullable(Json.MAPPER.readValue(TextFiles.readText(credentialFile), PodCredential.class))
+                    .orElseThrow(() -> new IllegalArgumentException(expectation));
         } catch (JsonProcessingException e) {
             // Jackson's message may quote the secret.
             throw e.getCause() instanceof LtqException invalidField
                     ? invalidField
-                    : new IllegalArgumentException(credentialFile
-                            + " must hold a JSON object whose \"type\" is bearer, dpop or client_credentials");
+                    : new IllegalArgumentException(expectation);
         }
     }
 

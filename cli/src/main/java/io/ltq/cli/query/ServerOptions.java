@@ -46,6 +46,15 @@ final class ServerOptions {
         } else if (lastToken == null || Files.isRegularFile(tokenFile)) {
             lastToken = TextFiles.readText(tokenFile);
         }
-        return lastToken == null || lastToken.isBlank() ? null : lastToken.strip();
+        if (lastToken == null || (tokenFile == null && lastToken.isBlank())) {
+            return null;
+        }
+        // An empty file must not silently make the query anonymous, and the HTTP client would quote an invalid token.
+        String token = lastToken.strip();
+        if (!token.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException(
+                    (tokenFile == null ? "LTQ_TOKEN" : tokenFile) + " must hold one token and nothing else");
+        }
+        return token;
     }
 }

@@ -32,6 +32,10 @@ public final class PreparedQuery {
         return plan.getVariables();
     }
 
+    public boolean isOrdered() {
+        return plan.getSyntax().hasOrderBy();
+    }
+
     /** Returns the seeds in effect, which may be the default ones. */
     public List<String> getSeeds() {
         return rule.seeds();

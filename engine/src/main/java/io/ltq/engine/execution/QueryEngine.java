@@ -71,7 +71,12 @@ public final class QueryEngine {
                 query.getRequest(),
                 query.getRequest().podCredential() != null,
                 new QueryEvent.Accepted(
-                        id, query.getForm(), query.getVariables(), query.getSeeds(), query.getReachability()),
+                        id,
+                        query.getForm(),
+                        query.getVariables(),
+                        query.isOrdered(),
+                        query.getSeeds(),
+                        query.getReachability()),
                 services.getTimeSource().getEpochMillis(),
                 query.describePlan());
         return new QueryRunner(services, query, LoggedQuery.ofHeader(header), caller, log).startNewQuery();

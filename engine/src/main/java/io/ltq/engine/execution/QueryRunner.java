@@ -112,7 +112,10 @@ final class QueryRunner implements QueryState.Control {
         } catch (LtqException e) {
             failQuery(e.getCode(), e.getDetail());
         } catch (RuntimeException | Error e) {
-            LOGGER.error("Query {} failed", state.getAccepted().id(), e);
+            LOGGER.atError()
+                    .addKeyValue("query_id", state.getAccepted().id())
+                    .setCause(e)
+                    .log("Query failed");
             failQuery(
                     ErrorCode.INTERNAL_ERROR,
                     "the engine failed with " + e.getClass().getName());
@@ -199,10 +202,10 @@ final class QueryRunner implements QueryState.Control {
         try (log) {
             releasePipeline();
         } catch (RuntimeException e) {
-            LOGGER.warn(
-                    "Cannot release the resources of query {}",
-                    state.getAccepted().id(),
-                    e);
+            LOGGER.atWarn()
+                    .addKeyValue("query_id", state.getAccepted().id())
+                    .setCause(e)
+                    .log("Cannot release the resources of a query");
         }
         account.close();
         state.publishStop(durableEnding);

@@ -236,7 +236,10 @@ final class QueryState implements QueryHandle {
             try {
                 listener.run();
             } catch (RuntimeException e) {
-                LOGGER.warn("A listener of query {} failed", header.accepted().id(), e);
+                LOGGER.atWarn()
+                        .addKeyValue("query_id", header.accepted().id())
+                        .setCause(e)
+                        .log("A listener of a query failed");
             }
         }
     }

@@ -8,10 +8,14 @@ import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Jena's global datatype registry, except that looking up an unknown datatype does not register it. Jena's parsers
- * look up every datatype they meet and accept no other registry, so a pod could otherwise fill the heap for good.
+ * Jena's global datatype registry, except that an unknown datatype in a pod's document is not registered. Jena's
+ * parsers look up every datatype they meet and accept no other registry, so a pod could otherwise fill the heap for
+ * good. Every call outside {@link #runWithoutRegistration} goes to the replaced registry, so an application that embeds
+ * the engine and uses Jena itself sees no difference.
  */
 final class BoundedTypeMapper extends TypeMapper {
+    private static final ThreadLocal<Boolean> REGISTRATION_DISABLED = ThreadLocal.withInitial(() -> false);
+
     private final TypeMapper delegate;
 
     private BoundedTypeMapper(TypeMapper delegate) {
@@ -23,8 +27,20 @@ final class BoundedTypeMapper extends TypeMapper {
         TypeMapper.setInstance(new BoundedTypeMapper(TypeMapper.getInstance()));
     }
 
+    static void runWithoutRegistration(Runnable parser) {
+        REGISTRATION_DISABLED.set(true);
+        try {
+            parser.run();
+        } finally {
+            REGISTRATION_DISABLED.remove();
+        }
+    }
+
     @Override
     public @Nullable RDFDatatype getSafeTypeByName(@Nullable String iri) {
+        if (!REGISTRATION_DISABLED.get()) {
+            return delegate.getSafeTypeByName(iri);
+        }
         RDFDatatype registered = delegate.getTypeByName(iri);
         return registered != null || iri == null ? registered : new BaseDatatype(iri);
     }

@@ -47,13 +47,15 @@ final class JenaParser extends StreamRDFBase {
         JsonLdOptions options = new JsonLdOptions((contextUrl, loaderOptions) -> loadContext(contextUrl));
         options.setTimeout(JSON_LD_TIMEOUT);
         try {
-            RDFParser.source(BOMInputStream.builder().setByteArray(body).get())
+            RDFParser parser = RDFParser.source(
+                            BOMInputStream.builder().setByteArray(body).get())
                     .forceLang(RDFLanguages.contentTypeToLang(syntax.getMediaType()))
                     .base(url)
                     .checking(false)
                     .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
                     .set(LangJSONLD11.JSONLD_OPTIONS, options)
-                    .parse(this);
+                    .build();
+            BoundedTypeMapper.runWithoutRegistration(() -> parser.parse(this));
         } catch (IOException | RuntimeException e) {
             throw new ParseAbortedException(
                     abortResult != null ? abortResult : new ParseResult.Malformed(String.valueOf(e.getMessage())));

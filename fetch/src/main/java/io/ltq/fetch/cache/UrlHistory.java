@@ -3,8 +3,8 @@ package io.ltq.fetch.cache;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.pod.DocumentUrl;
-import io.ltq.fetch.schedule.RunningClock;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**

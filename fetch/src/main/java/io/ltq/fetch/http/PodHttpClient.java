@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
-import io.ltq.fetch.schedule.RunningClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;

@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ltq.fetch.RunningClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

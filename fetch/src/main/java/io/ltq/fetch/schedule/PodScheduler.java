@@ -6,6 +6,7 @@ import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PodLoad;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.cache.ResponseInterpreter;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.cache.UrlHistory;

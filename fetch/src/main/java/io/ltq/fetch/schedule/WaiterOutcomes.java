@@ -6,6 +6,7 @@ import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

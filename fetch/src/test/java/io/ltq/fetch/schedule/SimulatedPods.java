@@ -13,6 +13,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.credential.CredentialRegistry;

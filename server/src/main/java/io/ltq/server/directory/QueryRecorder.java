@@ -26,7 +26,10 @@ public final class QueryRecorder {
     /** Records that {@code query} runs here; {@code cause} is {@code submission} or {@code takeover}. */
     void recordStart(QueryHandle query, String cause) {
         registry.counter("ltq.queries.started", "cause", cause).increment();
-        LOG.debug("Query started: query_id={} cause={}", query.getAccepted().id(), cause);
+        LOG.atDebug()
+                .addKeyValue("query_id", query.getAccepted().id())
+                .addKeyValue("cause", cause)
+                .log("Query started");
         long startedAtNanos = System.nanoTime();
         query.getStopFuture()
                 .thenRun(() -> recordStop(query, cause, Duration.ofNanos(System.nanoTime() - startedAtNanos)));
@@ -37,20 +40,20 @@ public final class QueryRecorder {
         if (query.getTerminalEvent() instanceof QueryEvent.End end) {
             outcome = end.status().getWireName();
         } else if (query.getTerminalEvent() instanceof QueryEvent.Failure failure) {
-            LOG.warn(
-                    "Query failed: query_id={} code={}",
-                    query.getAccepted().id(),
-                    failure.code().getWireName());
+            LOG.atWarn()
+                    .addKeyValue("query_id", query.getAccepted().id())
+                    .addKeyValue("code", failure.code().getWireName())
+                    .log("Query failed");
         }
         registry.counter(STOPPED_COUNTER, "outcome", outcome).increment();
         registry.timer("ltq.query.duration").record(duration);
-        LOG.info(
-                "Query stopped: query_id={} outcome={} cause={} row_count={} documents_read={} duration_ms={}",
-                query.getAccepted().id(),
-                outcome,
-                cause,
-                query.getRowCount(),
-                query.getProgress().documentsRead(),
-                duration.toMillis());
+        LOG.atInfo()
+                .addKeyValue("query_id", query.getAccepted().id())
+                .addKeyValue("outcome", outcome)
+                .addKeyValue("cause", cause)
+                .addKeyValue("row_count", query.getRowCount())
+                .addKeyValue("documents_read", query.getProgress().documentsRead())
+                .addKeyValue("duration_ms", duration.toMillis())
+                .log("Query stopped");
     }
 }

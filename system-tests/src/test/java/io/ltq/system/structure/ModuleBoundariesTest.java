@@ -68,13 +68,6 @@ class ModuleBoundariesTest {
     @ParameterizedTest
     @ValueSource(strings = {"io.ltq.(*).(*)..", "io.ltq.(*).(*).(*).."})
     void siblingPackagesFormNoCycle(String packagePattern) {
-        slices().matching(packagePattern)
-                .should()
-                .beFreeOfCycles()
-                // The one known cycle: the HTTP client and the cache use types of the scheduler that calls them.
-                .ignoreDependency(
-                        resideInAnyPackage("io.ltq.fetch.http", "io.ltq.fetch.cache"),
-                        resideInAPackage("io.ltq.fetch.schedule"))
-                .check(CLASSES);
+        slices().matching(packagePattern).should().beFreeOfCycles().check(CLASSES);
     }
 }

@@ -1,4 +1,4 @@
-package io.ltq.fetch.schedule;
+package io.ltq.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -56,7 +56,7 @@ public final class RunningClock {
         return monotonicNanos;
     }
 
-    long getEpochMillis() {
+    public long getEpochMillis() {
         return timeSource.getEpochMillis();
     }
 }

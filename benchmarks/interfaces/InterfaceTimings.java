@@ -1,0 +1,181 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.api.Json;
+import io.ltq.api.PodCredential;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.QueryStream;
+import io.ltq.api.client.LtqClient;
+import io.ltq.cli.cluster.ClusterLayout;
+import io.ltq.cli.cluster.LocalCluster;
+import io.ltq.embedded.EmbeddedEngine;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.simulator.EngineSettings;
+import io.ltq.simulator.Simulator;
+import io.ltq.simulator.world.QueryShape;
+import io.ltq.simulator.world.Variant;
+import io.ltq.simulator.world.Workload;
+import io.ltq.simulator.world.WorkloadQuery;
+import io.ltq.simulator.world.WorldSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.apache.commons.io.FileUtils;
+
+/** Times one homepage, and the reading of its results, through every interface. The script {@code run} starts it. */
+public final class InterfaceTimings {
+    private static final int MAX_DOCUMENTS = 80_000;
+    private static final int TIMEOUT_MILLIS = 120_000;
+    private static final int EXIT_CODE_PARTIAL = 3;
+
+    private final Path directory;
+    private final URI server;
+    private final String sparql;
+    private final String token;
+    private final LtqClient client;
+
+    private InterfaceTimings(Path directory, URI server, String sparql, String token) {
+        this.directory = directory;
+        this.server = server;
+        this.sparql = sparql;
+        this.token = token;
+        client = LtqClient.newBuilder(List.of(server)).setTokenSupplier(() -> token).build();
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        String size = arguments[0];
+        long seed = Long.parseLong(arguments[1]);
+        Path directory = Files.createTempDirectory("ltq-interfaces");
+        int followLimit = size.equals("small") ? 2 : 0;
+        WorldSettings world = new WorldSettings(seed, 2_000_000, Set.of(Variant.HEALTHY), followLimit);
+        try (Simulator simulator = Simulator.start(world)) {
+            EngineSettings settings = simulator.getEngineSettings();
+            settings.writeProperties(directory.resolve("node.properties"));
+            QueryShape shape = size.equals("large") ? QueryShape.HUB : QueryShape.ORDERED;
+            WorkloadQuery query = new Workload(simulator.getWorld()).sampleQuery(shape, new Random(seed), 0);
+            String token = simulator.getTokenIssuer().mintToken(query.viewer(), Instant.now().plusSeconds(3_600));
+            ClusterLayout layout = new ClusterLayout(directory, 3, 1, Integer.parseInt(arguments[2]));
+            LocalCluster cluster = new LocalCluster(layout, List.of("-Xmx3g"), settings.toArguments());
+            try (EmbeddedEngine engine = createEngine(settings)) {
+                URI server = cluster.startProcesses().listNodeUrls().get(0);
+                new InterfaceTimings(directory, server, query.sparql(), token).printTimings(engine);
+            } finally {
+                cluster.killProcesses();
+                FileUtils.deleteQuietly(directory.toFile());
+            }
+        }
+    }
+
+    private static EmbeddedEngine createEngine(EngineSettings pods) {
+        return new EmbeddedEngine(new FetchPolicy(
+                pods.podPatterns(), pods.allowedOrigins(), pods.bearerOrigins(), pods.http2Origins(), true));
+    }
+
+    private void printTimings(EmbeddedEngine engine) throws Exception {
+        QueryStream warmup = client.submitQuery(newRequestBuilder().build());
+        String queryId = ((QueryEvent.Accepted) warmup.readEvent()).id();
+        QueryEvent.End end = readToEnd(warmup);
+        System.out.println(end.rowCount() + " rows, documents: " + end.counts());
+        measureCases(listTraversalCases(engine), 1);
+        measureCases(listReadCases(queryId), 3);
+    }
+
+    private Map<String, Callable<?>> listTraversalCases(EmbeddedEngine engine) throws IOException {
+        QueryRequest request = newRequestBuilder().build();
+        QueryRequest embeddedRequest = newRequestBuilder().setPodCredential(new PodCredential.Bearer(token)).build();
+        String body = Json.MAPPER.writeValueAsString(request);
+        String parameters = "?maxAgeSeconds=0&maxDocuments=" + MAX_DOCUMENTS + "&timeoutMs=" + TIMEOUT_MILLIS;
+        Map<String, Callable<?>> cases = new LinkedHashMap<>();
+        cases.put("query, embedded", () -> readToEnd(engine.submitQuery(embeddedRequest)));
+        cases.put("query, command", () -> runQueryCommand("--config=" + directory.resolve("node.properties")));
+        cases.put("query, command --server", () -> runQueryCommand("--server=" + server));
+        cases.put("query, /v1", () -> runCurl("/v1/queries", "--data-binary", body));
+        cases.put("query, /sparql", () -> runCurl("/sparql" + parameters, "--data-urlencode", "query=" + sparql));
+        cases.put("query, Java client", () -> readToEnd(client.submitQuery(request)));
+        cases.put("query, TypeScript client", () -> runTypeScriptClient("query", body));
+        return cases;
+    }
+
+    private Map<String, Callable<?>> listReadCases(String id) {
+        Map<String, Callable<?>> cases = new LinkedHashMap<>();
+        cases.put("resume, /v1", () -> runCurl("/v1/queries/" + id + "/results?offset=0"));
+        cases.put("resume, Java client", () -> readToEnd(client.resumeQuery(id, 0)));
+        cases.put("resume, TypeScript client", () -> runTypeScriptClient("resume", id));
+        cases.put("resume, command", () -> runProcess("bin/ltq", "query", "--server=" + server, "--resume=" + id));
+        cases.put("page, /v1", () -> runCurl("/v1/queries/" + id + "/rows?start=20&limit=20"));
+        cases.put("manifest, /v1", () -> runCurl("/v1/queries/" + id + "/manifest"));
+        cases.put("manifest, Java client", () -> client.getManifest(id));
+        cases.put("manifest, TypeScript client", () -> runTypeScriptClient("manifest", id));
+        cases.put("manifest, command", () -> runProcess("bin/ltq", "manifest", "--server=" + server, id));
+        return cases;
+    }
+
+    private static void measureCases(Map<String, Callable<?>> cases, int runCount) throws Exception {
+        for (Map.Entry<String, Callable<?>> entry : cases.entrySet()) {
+            System.out.printf("%-30s", entry.getKey());
+            for (int run = 0; run < runCount; run++) {
+                long startNanos = System.nanoTime();
+                entry.getValue().call();
+                System.out.printf(Locale.ROOT, " %6.2f s", (System.nanoTime() - startNanos) / 1e9);
+            }
+            System.out.println();
+        }
+    }
+
+    private QueryRequest.Builder newRequestBuilder() {
+        return QueryRequest.newBuilder(sparql)
+                .setMaxAgeSeconds(0)
+                .setMaxDocuments(MAX_DOCUMENTS)
+                .setTimeoutMs(TIMEOUT_MILLIS);
+    }
+
+    private static QueryEvent.End readToEnd(QueryStream stream) {
+        try (stream) {
+            for (QueryEvent event : stream) {
+                if (event instanceof QueryEvent.End end) {
+                    return end;
+                }
+            }
+        }
+        throw new IllegalStateException("the stream has no end event");
+    }
+
+    private int runQueryCommand(String option) throws IOException {
+        String budget = "--max-documents=" + MAX_DOCUMENTS;
+        String timeout = "--timeout-ms=" + TIMEOUT_MILLIS;
+        return runProcess("bin/ltq", "query", sparql, option, "--max-age-seconds=0", budget, timeout);
+    }
+
+    private int runCurl(String path, String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of("curl", "-fsS", server + path));
+        command.addAll(List.of("-H", "Authorization: Bearer " + token));
+        command.addAll(List.of(options));
+        return runProcess(command.toArray(String[]::new));
+    }
+
+    private int runTypeScriptClient(String call, String argument) throws IOException {
+        return runProcess("node", "benchmarks/interfaces/client.mjs", server.toString(), call, argument);
+    }
+
+    private int runProcess(String... command) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        builder.environment().put("LTQ_TOKEN", token);
+        Process process = builder.start();
+        String errorOutput = new String(process.getErrorStream().readAllBytes(), UTF_8);
+        int exitCode = process.onExit().join().exitValue();
+        if (exitCode != 0 && exitCode != EXIT_CODE_PARTIAL) {
+            throw new IOException(command[0] + " exited with code " + exitCode + ": " + errorOutput);
+        }
+        return exitCode;
+    }
+}

@@ -1,0 +1,5 @@
+/** Runnable examples of the Java API; see docs/java-api.md. */
+@NullMarked
+package io.ltq.examples;
+
+import org.jspecify.annotations.NullMarked;

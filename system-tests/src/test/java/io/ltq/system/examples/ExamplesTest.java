@@ -1,0 +1,201 @@
+package io.ltq.system.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Json;
+import io.ltq.api.Manifest;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.QueryStream;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.api.RowPage;
+import io.ltq.api.client.LtqClient;
+import io.ltq.system.fixture.Commands;
+import io.ltq.system.fixture.Conditions;
+import io.ltq.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the examples of docs/examples.md and docs/java-api.md. */
+class ExamplesTest {
+    private static final Path HOME = Path.of(System.getProperty("ltq.home"));
+
+    @TempDir
+    private static Path directory;
+
+    private static ExamplePods pods;
+    private static TestCluster cluster;
+    private static LtqClient client;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        pods = new ExamplePods();
+        cluster = TestCluster.start(
+                directory,
+                1,
+                List.of(
+                        "--pod-pattern=" + pods.getOrigin() + "/*/",
+                        "--allow-origin=" + pods.getOrigin(),
+                        "--allowed-origins-only"));
+        client = LtqClient.newBuilder(List.of(cluster.getNode("node-0").getUrl()))
+                .setBusyTimeout(Conditions.TIMEOUT)
+                .build();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        pods.close();
+        cluster.close();
+    }
+
+    @Test
+    void homepageHasCountsAndNextPageNeedsNoRequest() throws IOException {
+        String queryId = runQuery(readRequest("homepage.rq", "alice").setMaxAgeSeconds(0));
+        int requestCount = pods.getRequestCount();
+
+        assertThat(listValues(client.getRows(queryId, 0, 2), "text", "likeCount", "commentCount"))
+                .containsExactly("Forged post 0 0", "Post 3 0 0");
+        assertThat(listValues(client.getRows(queryId, 2, 3), "text", "likeCount", "commentCount"))
+                .containsExactlyInAnyOrder("Post 2 0 0", "Post 1 2 1", "Forged text 2 1");
+        assertThat(pods.getRequestCount()).isEqualTo(requestCount);
+    }
+
+    @Test
+    void authoritativeHomepageIgnoresForgedStatements() throws IOException {
+        String queryId = runQuery(readRequest("authoritative-homepage.rq", "alice"));
+
+        assertThat(listValues(client.getRows(queryId, 0, 20), "text", "likeCount", "commentCount"))
+                .containsExactly("Post 3 0 0", "Post 2 0 0", "Post 1 1 1");
+    }
+
+    @Test
+    void refreshShowsNewPostThatCachedProfileLacks() throws IOException {
+        pods.addTriples(
+                "/dave/profile", "<#me> foaf:name 'Dave' ; sn:city 'Ghent' ; sn:followList [ sn:follows <#me> ] .");
+        pods.addPost("dave", 1);
+        QueryRequest.Builder request = readRequest("homepage.rq", "dave").setMaxAgeSeconds(3_600);
+        runQuery(request);
+
+        pods.addPost("dave", 2);
+
+        assertThat(listValues(client.getRows(runQuery(request), 0, 20), "text")).containsExactly("Post 1");
+        assertThat(listValues(client.getRows(runQuery(request.setMaxAgeSeconds(0)), 0, 20), "text"))
+                .containsExactly("Post 2", "Post 1");
+    }
+
+    @Test
+    void wholePodQueryReadsThatPodOnly() throws IOException {
+        String pod = pods.getOrigin() + "/bob/";
+
+        String queryId = runQuery(readRequest("whole-pod.rq", "bob")
+                .setSeeds(List.of(pod))
+                .setReachability(new Reachability(null, "ldp:contains*", List.of(pod))));
+
+        assertThat(listValues(client.getRows(queryId, 0, 20), "document", "tripleCount"))
+                .map(row -> row.replace(pod, "/"))
+                .containsExactly("/ 3", "/posts/ 3", "/posts/1 5", "/posts/2 3", "/posts/3 3", "/profile 4");
+    }
+
+    @Test
+    void manifestCommandExplainsMissingPost() throws IOException {
+        String queryId = runQuery(readRequest("homepage.rq", "alice"));
+
+        String output = runProcess(Commands.createLtqProcess(List.of(
+                "manifest",
+                "--server=" + cluster.getNode("node-0").getUrl(),
+                "--url-prefix=" + pods.getOrigin() + "/carol/posts/",
+                "--",
+                queryId)));
+
+        assertThat(Json.MAPPER.readValue(output, Manifest.class).documents())
+                .singleElement()
+                .extracting(
+                        ManifestEntry::outcome,
+                        ManifestEntry::reason,
+                        ManifestEntry::httpStatus,
+                        ManifestEntry::discoveredFrom)
+                .containsExactly(Outcome.FAILED, Reason.HTTP_ERROR, 500, pods.getOrigin() + "/carol/profile");
+    }
+
+    @Test
+    void embeddedExampleListsPod() throws IOException {
+        assertThat(runExample("EmbeddedExample", pods.getOrigin() + "/bob/").lines())
+                .contains(pods.getOrigin() + "/bob/posts/3")
+                .endsWith("COMPLETE with 6 manifest entries");
+    }
+
+    @Test
+    void clusterExamplePrintsPagesAndFailedDocuments() throws IOException {
+        Path queryFile = Files.writeString(
+                directory.resolve("query.rq"),
+                readRequest("authoritative-homepage.rq", "alice").build().query());
+        Path tokenFile = Files.writeString(directory.resolve("token"), "ignored-without-issuer\n");
+
+        assertThat(runExample(
+                        "ClusterExample",
+                        cluster.getNode("node-0").getUrl().toString(),
+                        queryFile.toString(),
+                        tokenFile.toString()))
+                .containsSubsequence(
+                        "PARTIAL with 3 rows", "Post 3", "Post 1", "Rows from index 20", "/carol/posts/1 HTTP_ERROR");
+    }
+
+    private static QueryRequest.Builder readRequest(String fileName, String user) throws IOException {
+        String base = "BASE <" + pods.getOrigin() + "/" + user + "/profile>\n";
+        return QueryRequest.newBuilder(
+                        base + Files.readString(HOME.resolve("examples/queries").resolve(fileName)))
+                .setTimeoutMs(60_000)
+                .setFetchTimeoutMs(60_000);
+    }
+
+    /** Returns the id of the ended query. */
+    private static String runQuery(QueryRequest.Builder request) {
+        try (QueryStream stream = client.submitQuery(request.build())) {
+            QueryEvent.Accepted accepted = (QueryEvent.Accepted) stream.readEvent();
+            stream.forEach(event -> assertThat(event).isNotInstanceOf(QueryEvent.Failure.class));
+            return accepted.id();
+        }
+    }
+
+    /** Returns, for each row, the values of {@code variables} separated by spaces. */
+    private static List<String> listValues(RowPage page, String... variables) {
+        return page.rows().stream()
+                .map(row -> Stream.of(variables)
+                        .map(variable -> row.get(variable).value())
+                        .collect(Collectors.joining(" ")))
+                .toList();
+    }
+
+    private static String runExample(String className, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                "cli/target/lib/*",
+                "examples/src/main/java/io/ltq/examples/" + className + ".java"));
+        command.addAll(List.of(arguments));
+        return runProcess(new ProcessBuilder(command).directory(HOME.toFile()));
+    }
+
+    private static String runProcess(ProcessBuilder builder) throws IOException {
+        Path errorFile = directory.resolve("stderr.log");
+        Process process = builder.redirectError(errorFile.toFile()).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.onExit().join().exitValue())
+                .as(Files.readString(errorFile))
+                .isZero();
+        return output;
+    }
+}

@@ -1,0 +1,38 @@
+package io.ltq.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ltq.system.fixture.Commands;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tests what {@code bin/ltq} takes from its environment. */
+class LauncherTest {
+    private static final String LAUNCHER = Commands.createLtqCommand(List.of()).get(0);
+
+    @Test
+    void keepsNonAsciiArgumentInCLocale() throws IOException {
+        try (ServerSocket pod = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String script = """
+                LC_ALL=C LTQ_SKIP_BUILD=1 "$0" query $'SELECT (STRLEN("\\303\\253") AS ?length) {}' \\
+                  --seed "$1" --allowed-origins-only --format csv || true
+                """;
+
+            assertThat(Commands.runCommand(
+                                    "bash", "-c", script, LAUNCHER, "http://127.0.0.1:" + pod.getLocalPort() + "/")
+                            .lines())
+                    .containsSequence("length", "1");
+        }
+    }
+
+    @Test
+    void readsTokenFromEnvironment() {
+        assertThatThrownBy(() -> Commands.runCommand(
+                        "env", "LTQ_SKIP_BUILD=1", "LTQ_TOKEN=two words", LAUNCHER, "query", "ASK {}"))
+                .hasMessageContainingAll("exited with code 2", "LTQ_TOKEN must hold one token");
+    }
+}
