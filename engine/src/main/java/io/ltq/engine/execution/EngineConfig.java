@@ -20,7 +20,7 @@ public record EngineConfig(
         LinkPriority linkPriority) {
     /** The rest of the heap is for caches, bodies in transfer and ended queries; see journal/fault-testing.md. */
     public static final EngineConfig DEFAULT = new EngineConfig(
-            256L << 20,
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 5),
             Runtime.getRuntime().maxMemory() / 5 * 2,
             Duration.ofSeconds(30),
             Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16),

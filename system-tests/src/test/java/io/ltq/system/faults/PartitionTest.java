@@ -35,15 +35,12 @@ class PartitionTest {
             partitions.add(
                     (target, others) -> network.partitionNetwork(target, List.of(others.get(others.size() - 1))));
 
-            for (Partition partition : partitions) {
-                FaultRun.verifyScenario(
-                        network.getDeployment(),
-                        run -> applyPartition(
-                                network,
-                                run,
-                                partition,
-                                run.findStreamingQuery().executor()));
-            }
+            FaultRun.verifyScenario(network.getDeployment(), run -> {
+                for (Partition partition : partitions) {
+                    applyPartition(
+                            network, run, partition, run.findStreamingQuery().executor());
+                }
+            });
         }
     }
 
@@ -53,12 +50,11 @@ class PartitionTest {
             Deployment deployment = network.getDeployment();
             SocketFactory sockets = network.getCertificates().createJdkContext().getSocketFactory();
 
-            for (Partition partition : listIsolatingPartitions(network)) {
-                FaultRun.verifyScenario(
-                        deployment,
-                        run -> applyPartition(
-                                network, run, partition, Faults.findLeader(deployment.cluster(), sockets)));
-            }
+            FaultRun.verifyScenario(deployment, run -> {
+                for (Partition partition : listIsolatingPartitions(network)) {
+                    applyPartition(network, run, partition, Faults.findLeader(deployment.cluster(), sockets));
+                }
+            });
         }
     }
 

@@ -10,6 +10,9 @@ import java.util.List;
 public final class StateRegistry implements Revertible {
     private static final int MAX_ARRAY_LENGTH = 1 << 29;
 
+    /** A longer array grows by a quarter, because the copy is allocated before any memory limit is checked. */
+    private static final int MAX_DOUBLED_LENGTH = 1 << 21;
+
     private final List<Revertible> members = new ArrayList<>();
     private long retainedBytes;
 
@@ -58,7 +61,9 @@ public final class StateRegistry implements Revertible {
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "an intermediate result has more than " + MAX_ARRAY_LENGTH + " values");
         }
-        int length = Math.max(2 * minimumLength, 16);
+        int length = minimumLength <= MAX_DOUBLED_LENGTH
+                ? Math.max(2 * minimumLength, 16)
+                : minimumLength + minimumLength / 4;
         retainedBytes += (long) (length - array.length) * Integer.BYTES;
         return Arrays.copyOf(array, length);
     }
