@@ -103,3 +103,5 @@ The first two p99 ratios miss their bound of 1.5. `--target-utilization` trades 
 - In a burst of a template that a node has never run, `busy` takes up to 4 s.
 - A burst of large queries that all have different templates is over-admitted.
 - A single node, with no peer to use, gives 0.17% `busy` at 75% in the simulation.
+- Three warm nodes accept all of 1,000 one-document queries a second. In their first 12 s they refused 2%, 4% and 29% in three
+  runs, while the JIT compiler competed for the cores and the slowest accepted queries took seconds.

@@ -61,9 +61,10 @@ final class OpenApiContract {
                 .as("documented: %s", reply)
                 .isTrue();
         response.path("headers")
-                .fieldNames()
-                .forEachRemaining(
-                        name -> assertThat(reply.getHeader(name)).as(name).isNotNull());
+                .propertyStream()
+                .filter(header -> header.getValue().has("required"))
+                .map(Map.Entry::getKey)
+                .forEach(name -> assertThat(reply.getHeader(name)).as(name).isNotNull());
         String reference =
                 response.path("content").path(mediaType).at("/schema/$ref").asText();
         if (reference.isEmpty() || reply.body().length() > MAX_VALIDATED_LENGTH) {

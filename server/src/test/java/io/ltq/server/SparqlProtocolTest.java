@@ -95,8 +95,13 @@ class SparqlProtocolTest {
     }
 
     @Test
+    void describesTheServiceWithoutAQuery() {
+        assertThat(CLIENT.get("/sparql?rule=solid").body()).contains("sd:endpoint <>");
+    }
+
+    @Test
     void refusesWhatItDoesNotSupport() {
-        CLIENT.get("/sparql").assertProblem(ErrorCode.INVALID_REQUEST, "query is required");
+        CLIENT.get("/sparql?query=").assertProblem(ErrorCode.INVALID_REQUEST, "query is required");
         CLIENT.get(SELECT_PATH + "&query=x").assertProblem(ErrorCode.INVALID_REQUEST, "once");
         CLIENT.get(SELECT_PATH + "&default-graph-uri=x").assertProblem(ErrorCode.UNSUPPORTED_QUERY, "seed");
         CLIENT.get(SELECT_PATH, "Accept", "text/turtle").assertProblem(ErrorCode.NOT_ACCEPTABLE, "text/csv");

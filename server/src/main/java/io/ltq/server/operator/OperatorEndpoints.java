@@ -104,7 +104,7 @@ public final class OperatorEndpoints {
             List<ClusterStatus.NodeStatus> nodes, ReplicationReport replication) {
         List<PodLoad> hottestPods = nodes.stream()
                 .flatMap(node -> node.load() == null ? Stream.empty() : node.load().hottestPods().stream())
-                .sorted(Comparator.comparingInt(PodLoad::demandPerSecond).reversed())
+                .sorted(PodLoad.HOTTEST_FIRST)
                 .limit(HOTTEST_POD_COUNT)
                 .toList();
         return new ClusterStatus(

@@ -21,6 +21,14 @@ final class ProtocolRequests {
 
     private ProtocolRequests() {}
 
+    /** Returns whether {@code call} asks for the SPARQL 1.1 Service Description: a GET without an operation. */
+    static boolean isDescriptionRequest(ApiCall call) {
+        Parameters parameters = call.parseQueryParameters();
+        return call.getRequest().method().equals(HttpMethod.GET)
+                && parameters.findValues("query") == null
+                && parameters.findValues("update") == null;
+    }
+
     static QueryRequest parseRequest(ApiCall call) {
         if (call.getRequest().method().equals(HttpMethod.GET)) {
             return parseParameters(call.parseQueryParameters());

@@ -35,6 +35,12 @@ public final class SparqlEndpoint {
     /** How far a fault may extend the deadline of a query that another node runs for this one. */
     private static final Duration MAX_FAULT_DELAY = Duration.ofMinutes(2);
 
+    /** Comunica requests this before its first query. The empty IRI keeps the parameters of the endpoint's URL. */
+    private static final String SERVICE_DESCRIPTION = """
+            PREFIX sd: <http://www.w3.org/ns/sparql-service-description#>
+            [] a sd:Service ; sd:endpoint <> ; sd:supportedLanguage sd:SPARQL11Query .
+            """;
+
     private final Authenticator authenticator;
     private final QuerySubmitter submitter;
     private final WorkerExecutor writers;
@@ -47,10 +53,15 @@ public final class SparqlEndpoint {
     }
 
     public void addRoutes(Router router) {
-        router.get("/sparql").method(HttpMethod.POST).handler(ApiCall.createHandler(this::runQuery));
+        router.get("/sparql").method(HttpMethod.POST).handler(ApiCall.createHandler(this::serveCall));
     }
 
-    private Future<?> runQuery(ApiCall call) {
+    private Future<?> serveCall(ApiCall call) {
+        if (ProtocolRequests.isDescriptionRequest(call)) {
+            return call.getResponse()
+                    .putHeader(HttpHeaders.CONTENT_TYPE, ResultFormat.TURTLE.getContentType())
+                    .end(SERVICE_DESCRIPTION);
+        }
         return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
                 .compose(identity -> {
                     QueryRequest request = ProtocolRequests.parseRequest(call);
