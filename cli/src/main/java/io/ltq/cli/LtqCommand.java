@@ -1,6 +1,8 @@
 package io.ltq.cli;
 
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
+import io.ltq.api.Manifest;
 import io.ltq.bench.BenchCommand;
 import io.ltq.bench.VerifyCommand;
 import io.ltq.cli.cluster.ClusterCommand;
@@ -12,8 +14,10 @@ import io.ltq.server.NodeCommand;
 import io.ltq.simulator.SimulateCommand;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -30,8 +34,9 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         abbreviateSynopsis = true,
         usageHelpWidth = 110,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class LtqCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             QueryCommand.class,
             ManifestCommand.class,
@@ -40,9 +45,7 @@ import picocli.CommandLine.ScopeType;
             CoordinatorCommand.class,
             SimulateCommand.class,
             BenchCommand.class,
-            VerifyCommand.class
-        })
-public final class LtqCommand {
+            VerifyCommand.class);
 
     @Option(
             names = SettingsProvider.CONFIG_OPTION,
@@ -54,12 +57,30 @@ public final class LtqCommand {
     Path configFile;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(System.getenv()).execute(arguments));
+        // Class loading dominates a short command; see journal/interface-timings.md.
+        ForkJoinPool.commonPool().execute(() -> Json.MAPPER.readerFor(Manifest.class));
+        System.exit(
+                createCommandLine(System.getenv(), selectSubcommands(arguments)).execute(arguments));
+    }
+
+    /** Returns the subcommand that the first argument names, or else all of them. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> namedSubcommands = SUBCOMMANDS.stream()
+                .filter(subcommand -> arguments.length > 0
+                        && subcommand.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands;
     }
 
     /** Creates the parser of all commands, which reads {@code LTQ_} variables from {@code environment}. */
-    public static CommandLine createCommandLine(Map<String, String> environment) {
-        return new CommandLine(new LtqCommand())
+    static CommandLine createCommandLine(Map<String, String> environment) {
+        return createCommandLine(environment, SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(Map<String, String> environment, List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new LtqCommand());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(URI.class, LtqCommand::parseHttpUrl)

@@ -61,7 +61,7 @@ final class SettingsProvider implements IDefaultValueProvider {
         }
         try {
             List<String> values = settingsByFile
-                    .computeIfAbsent(file, unused -> readSettings(file, command.root()))
+                    .computeIfAbsent(file, SettingsProvider::readSettings)
                     .get(option.longestName());
             if (values != null && values.size() > 1 && option.splitRegex().isEmpty()) {
                 throw new IllegalArgumentException(file + " sets " + option.longestName() + " more than once");
@@ -86,14 +86,15 @@ final class SettingsProvider implements IDefaultValueProvider {
     }
 
     /** Returns the non-empty values by option name. One file may serve several commands. */
-    private static Map<String, List<String>> readSettings(Path file, CommandSpec root) {
+    private static Map<String, List<String>> readSettings(Path file) {
+        CommandSpec allCommands = LtqCommand.createCommandLine(Map.of()).getCommandSpec();
         Map<String, List<String>> settings = new HashMap<>();
         // A plain Properties would keep only the last value of a repeated key.
         Properties collector = new Properties() {
             @Override
             public synchronized @Nullable Object put(Object key, Object value) {
                 String optionName = "--" + key.toString().toLowerCase(Locale.ROOT);
-                if (!hasOption(root, optionName)) {
+                if (!hasOption(allCommands, optionName)) {
                     throw new IllegalArgumentException(file + " has the unknown key '" + key
                             + "'; a key is an option name without the leading dashes");
                 }
