@@ -1,5 +1,6 @@
 package io.ltq.fetch.benchmark;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.Transports;
@@ -22,37 +23,24 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.NetUtil;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import it.unimi.dsi.fastutil.HashCommon;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 
 /**
- * The pods of {@link FetchBenchmark}: 64 loopback ports that answer every GET with 1 KB and eight header fields after
- * 20-400 ms, flushing once per tick. Arguments: {@code h1|h2 basePort tickMs}.
+ * The pods of {@link FetchBenchmark}: 64 loopback ports that answer every GET with 1 KB and the simulator's header
+ * fields after 20-400 ms, flushing once per tick. Paths that start with {@code /public} are public, and two thirds of
+ * those have a lifetime. Arguments: {@code h1|h2 basePort tickMs}.
  */
 public final class BenchmarkServer {
-    static final int ORIGIN_COUNT = 64;
+    private static final int ORIGIN_COUNT = 64;
 
     private static final ByteBuf BODY =
             Unpooled.unreleasableBuffer(Unpooled.directBuffer().writeZero(1000));
-    private static final Map<String, String> FIELDS = Map.of(
-            "content-type",
-            "text/turtle",
-            "content-length",
-            "1000",
-            "cache-control",
-            "private, no-cache",
-            "vary",
-            "Accept, Authorization",
-            "wac-allow",
-            "user=\"read\"",
-            "date",
-            "Fri, 08 Jan 2027 00:00:00 GMT",
-            "server",
-            "benchmark");
     private static final ThreadLocal<DelayedResponses> RESPONSES = ThreadLocal.withInitial(DelayedResponses::new);
 
     private BenchmarkServer() {}
@@ -82,6 +70,7 @@ public final class BenchmarkServer {
     private static ChannelHandler createHttp2Handler() {
         Http2ConnectionHandler handler = new Http2ConnectionHandlerBuilder()
                 .server(true)
+.headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
                 .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(100_000))
                 .frameListener(new Http2FrameAdapter())
                 .build();
@@ -97,9 +86,8 @@ public final class BenchmarkServer {
                     int padding,
                     boolean endOfStream) {
                 RESPONSES.get().addResponse(context.channel(), () -> {
-                    Http2Headers head =
-                            new DefaultHttp2Headers(false).status("200").add("etag", createEntityTag());
-                    FIELDS.forEach(head::add);
+                    Http2Headers head = new DefaultHttp2Headers(false).status("200");
+addFields(request.path().toString(), head::add);
                     handler.encoder().writeHeaders(context, streamId, head, 0, false, context.newPromise());
                     handler.encoder().writeData(context, streamId, BODY.duplicate(), 0, true, context.newPromise());
                 });
@@ -108,20 +96,30 @@ public final class BenchmarkServer {
         return handler;
     }
 
-    private static String createEntityTag() {
-        return '"' + Long.toHexString(ThreadLocalRandom.current().nextLong()) + '"';
+    private static void addFields(String path, BiConsumer<String, String> fields) {
+        boolean isPublic = path.startsWith("/public");
+        int hash = HashCommon.murmurHash3(path.hashCode()) >>> 1;
+        fields.accept("content-type", "text/turtle");
+        fields.accept("content-length", "1000");
+        fields.accept("vary", "Accept,Authorization,Origin");
+        fields.accept("link", "<http://127.0.0.1" + path.substring(0, path.indexOf('/', 1))
+                + "/.well-known/solid>; rel=\"http://www.w3.org/ns/solid/terms#storageDescription\"");
+        fields.accept("etag", "\"1000-" + hash + '"');
+        fields.accept("wac-allow", isPublic ? "user=\"read\",public=\"read\"" : "user=\"read\"");
+        if (isPublic) {
+            fields.accept("cache-control", hash % 3 == 0 ? "no-cache" : "max-age=" + (5 + hash % 56));
+        }
     }
 
     /** Takes each read for one request, which holds on loopback without pipelining. */
     private static final class Http1Handler extends SimpleChannelInboundHandler<ByteBuf> {
-        private static final String HEAD = FIELDS.entrySet().stream()
-                .map(field -> field.getKey() + ": " + field.getValue() + "\r\n")
-                .collect(Collectors.joining("", "HTTP/1.1 200 OK\r\n", "etag: "));
-
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
+String path = request.toString(0, 80, US_ASCII).split(" ", 3)[1];
             RESPONSES.get().addResponse(context.channel(), () -> {
-                context.write(ByteBufUtil.writeAscii(context.alloc(), HEAD + createEntityTag() + "\r\n\r\n"));
+                StringBuilder head = new StringBuilder("HTTP/1.1 200 OK\r\n");
+addFields(path, (name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
+context.write(ByteBufUtil.writeAscii(context.alloc(), head.append("\r\n")));
                 context.write(BODY.duplicate());
             });
         }

@@ -7,6 +7,8 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.MemoryType;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -32,24 +34,30 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * Measures the process's CPU time per request, less JIT compilation, against a {@link BenchmarkServer}, in an open loop on four event loops:
- * visits of three documents to random pods, with 1,500 tokens of 600 bytes. Arguments:
- * {@code h1|h2 basePort requestsPerSecond flushIntervalMs bearer|dpop}.
+ * Measures CPU time and memory per document against a {@link BenchmarkServer}, in an open loop on four event loops. The
+ * load is that of one node in 60: visits of three documents to 33,000 pods, half of them public, with 1,500 tokens of
+ * 600 bytes, between which a {@link CachePolluter} runs. Arguments:
+ * {@code h1|h2 basePort documentsPerSecond flushIntervalMs bearer|dpop}.
  */
 public final class FetchBenchmark {
     private static final int LOOP_COUNT = 4;
     private static final int SESSIONS_PER_LOOP = 375;
     private static final int DOCUMENTS_PER_VISIT = 3;
     private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 7);
-    private static final int MEASURED_SECONDS = 4;
+    private static final int MEASURED_SECONDS = Integer.getInteger("measuredSeconds", 4);
+    private static final int ORIGIN_COUNT = Integer.getInteger("originCount", 8);
+    private static final int PODS_PER_VISIBILITY = 16_500;
+    private static final int VISITS_PER_POD = 100;
 
     private final LongAdder readCount = new LongAdder();
     private final LongAdder missedCount = new LongAdder();
     private final LongAdder sendDelayMicros = new LongAdder();
+    private final CachePolluter polluter = new CachePolluter();
+    private final List<Long> loopThreadIds = new ArrayList<>();
     private final List<String> origins;
 
     private FetchBenchmark(int basePort) {
-        origins = IntStream.range(0, BenchmarkServer.ORIGIN_COUNT)
+        origins = IntStream.range(0, ORIGIN_COUNT)
                 .mapToObj(index -> "http://127.0.0.1:" + (basePort + index))
                 .toList();
     }
@@ -62,7 +70,7 @@ public final class FetchBenchmark {
                 origins,
                 origins,
                 arguments[0].equals("h2") ? origins : List.of(),
-                true);
+                true, 1);
         FetchConfig defaults = FetchConfig.DEFAULT;
         FetchConfig config = new FetchConfig(
                 defaults.cacheBytes(),
@@ -76,6 +84,7 @@ public final class FetchBenchmark {
                 new PodFetcher(config, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
 
             for (EventExecutor loop : group) {
+benchmark.loopThreadIds.add(loop.submit(() -> Thread.currentThread().getId()).get());
                 benchmark.startLoad(
                         loop,
                         benchmark.openSessions(fetcher, arguments[4].equals("dpop")),
@@ -106,7 +115,7 @@ public final class FetchBenchmark {
     private void recordResult(int requestId, FetchResult result) {
         if (result instanceof FetchResult.Fetched fetched) {
             readCount.increment();
-            sendDelayMicros.add((int) (fetched.sentAtNanos() / 1000) - requestId);
+            sendDelayMicros.add(Math.max(0, (int) (fetched.sentAtNanos() / 1000) - requestId));
         } else {
             missedCount.increment();
         }
@@ -124,17 +133,25 @@ public final class FetchBenchmark {
                             visit < rampUp * requestsPerSecond * periodMs / 1000 / DOCUMENTS_PER_VISIT;
                             visit++) {
                         FetchSession session = sessions.get(random.nextInt(sessions.size()));
-                        String prefix = origins.get(random.nextInt(origins.size())) + "/user"
-                                + random.nextInt(2_000_000) + "/posts/" + random.nextInt(100);
+                        String prefix = createVisitPrefix(random);
                         for (int document = 0; document < DOCUMENTS_PER_VISIT; document++) {
                             session.requestDocument(requestId, prefix + document);
                         }
                         session.flushRequests();
                     }
+polluter.polluteCaches();
                 },
                 500,
                 periodMs,
                 MILLISECONDS);
+    }
+
+    /** Private documents are equally popular; a few public ones are far more popular than the rest. */
+    private String createVisitPrefix(Random random) {
+        boolean isPublic = random.nextBoolean();
+        int rank = (int) (Math.pow(random.nextDouble(), isPublic ? 4 : 1) * PODS_PER_VISIBILITY * VISITS_PER_POD);
+        int pod = rank % PODS_PER_VISIBILITY;
+        return origins.get(pod % origins.size()) + (isPublic ? "/public" : "/private") + pod + "/posts/" + rank / PODS_PER_VISIBILITY;
     }
 
     private void printMeasurement(PodFetcher fetcher) throws InterruptedException {
@@ -145,12 +162,16 @@ public final class FetchBenchmark {
         double[] means = IntStream.range(0, start.length)
                 .mapToDouble(index -> (end[index] - start[index]) / count)
                 .toArray();
+        System.gc();
         System.out.printf(
-                "%.0f requests/s, %d missed, %d connections; per request: %.1f us CPU, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
+                "%.0f documents/s, %d missed, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
+                + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
                 count / MEASURED_SECONDS,
                 missedCount.sum(),
                 fetcher.getConnectionCount(),
-                means[1] / 1000,
+                ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP)
+                    .mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum() / 1_000_000,
+                means[1] / 1000, means[5] / 1000, means[6], means[7],
                 means[2],
                 means[3],
                 means[4]);
@@ -159,12 +180,16 @@ public final class FetchBenchmark {
     private long[] readTotals(PodFetcher fetcher) {
         long cpuNanos = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
                 - MILLISECONDS.toNanos(ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
+ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         return new long[] {
             readCount.sum(),
-            cpuNanos,
+            cpuNanos - polluter.getCpuNanos(),
             fetcher.getCount(FetchCounter.SOCKET_FLUSHES),
             fetcher.getCount(FetchCounter.REQUEST_BYTES),
-            sendDelayMicros.sum()
+            sendDelayMicros.sum(),
+loopThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() - polluter.getCpuNanos(),
+loopThreadIds.stream().mapToLong(threads::getThreadAllocatedBytes).sum() - polluter.getAllocatedBytes(),
+fetcher.getCount(FetchCounter.CACHE_HITS)
         };
     }
 }
