@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentAtNanos when the request was sent, on the process's monotonic clock
  */
 public record PodResponse(
-        FetchResult result, CredentialScope scope, ResponseHead head, CacheDirectives directives, long sentAtNanos) {
+        FetchResult result, CredentialScope scope, int status, @Nullable CharSequence entityTag, CacheDirectives directives, long sentAtNanos) {
     /** Returns whether this response may answer a request that {@code context} would send under {@code requestScope}. */
     public boolean canServe(CredentialScope requestScope, FetchContext context, long nowNanos) {
         if (!scope.equals(requestScope) && !canStandIn()) {
@@ -29,21 +29,30 @@ public record PodResponse(
 
     /** Returns whether this is an anonymous response that may replace a request with any credential. */
     public boolean canStandIn() {
-        return canStandIn(scope, head, directives);
+        return canStandIn(scope, status, directives);
     }
 
-    static boolean canStandIn(CredentialScope scope, ResponseHead head, CacheDirectives directives) {
-        return directives.shareable() && head.getStatus() == HttpResponseStatus.OK.code() && scope.isAnonymous();
+    static boolean canStandIn(CredentialScope scope, int status, CacheDirectives directives) {
+        return directives.shareable() && status == HttpResponseStatus.OK.code() && scope.isAnonymous();
     }
 
     /** Returns the entity tag with which the body can be revalidated, if it has one that is safe to send back. */
     public @Nullable String findValidator() {
-        String entityTag = head.getField(ResponseHead.Field.ETAG);
-        boolean usable = result instanceof FetchResult.Fetched
-                && entityTag != null
-                && !entityTag.isEmpty()
-                && entityTag.chars().allMatch(character -> character > ' ' && character <= '~');
-        return usable ? entityTag : null;
+        if (entityTag == null || entityTag.isEmpty() || !(result instanceof FetchResult.Fetched)) {
+            return null;
+        }
+        for (int index = 0; index < entityTag.length(); index++) {
+            if (entityTag.charAt(index) <= ' ' || entityTag.charAt(index) > '~') {
+                return null;
+            }
+        }
+        return entityTag.toString();
+    }
+
+    /** Returns the total length of what this response retains of its header fields. */
+    int getFieldBytes() {
+        int targetLength = result instanceof FetchResult.Redirected redirected ? redirected.location().length() : 0;
+        return targetLength + (entityTag == null ? 0 : entityTag.length()) + directives.fields().getValueBytes();
     }
 
     int getBodyLength() {

@@ -57,6 +57,6 @@ public final class ResponseCache {
     }
 
     private static int estimateBytes(Key key, PodResponse response) {
-        return ENTRY_OVERHEAD_BYTES + key.url().length() + response.head().getValueBytes() + response.getBodyLength();
+        return ENTRY_OVERHEAD_BYTES + key.url().length() + response.getFieldBytes() + response.getBodyLength();
     }
 }

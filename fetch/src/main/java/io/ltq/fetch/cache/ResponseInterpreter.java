@@ -1,4 +1,5 @@
 package io.ltq.fetch.cache;
+import io.netty.util.AsciiString;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -29,6 +30,8 @@ public final class ResponseInterpreter {
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
 
+    private record Metadata(int status, String contentType, @Nullable CharSequence entityTag, CacheDirectives.Fields fields) {}
+
     private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
     private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
 
@@ -46,18 +49,19 @@ public final class ResponseInterpreter {
 
     /** Interprets a response for which {@link #hasRdfBody} holds. */
     public PodResponse interpretDocument(SentRequest request, ResponseHead head, Body body) {
-        return createDocument(request, head, body, getContentType(head));
+        return createDocument(request, body, new Metadata(head.getStatus(), getContentType(head), head.getRawField(Field.ETAG), CacheDirectives.Fields.of(head)));
     }
 
     /** Interprets any other response. {@code revalidated} is the stored response whose entity tag the request had. */
     public PodResponse interpretHead(SentRequest request, ResponseHead head, @Nullable PodResponse revalidated) {
         int status = head.getStatus();
+CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
         if (status == 304 && revalidated != null && revalidated.result() instanceof FetchResult.Fetched stored) {
-            return createDocument(
-                    request,
-                    revalidated.head().mergeWith(head),
-                    new Body(stored.body(), stored.sha256()),
-                    stored.contentType());
+            CharSequence entityTag = head.getRawField(Field.ETAG);
+            Metadata metadata = new Metadata(revalidated.status(), stored.contentType(),
+                    entityTag == null ? revalidated.entityTag() : entityTag,
+                    revalidated.directives().fields().mergeWith(fields));
+            return createDocument(request, new Body(stored.body(), stored.sha256()), metadata);
         }
         FetchResult result = switch (status) {
             case 200, 203, 204 -> new FetchResult.NotRdf(getContentType(head));
@@ -70,7 +74,7 @@ public final class ResponseInterpreter {
             case 404, 410 -> new FetchResult.Absent(status);
             default -> new FetchResult.Missed(Reason.HTTP_ERROR, status);
         };
-        return new PodResponse(result, request.scope(), head, getDirectives(head), request.sentAtNanos());
+        return new PodResponse(result, request.scope(), status, null, getDirectives(fields), request.sentAtNanos());
     }
 
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
@@ -90,25 +94,25 @@ public final class ResponseInterpreter {
         }
     }
 
-    private PodResponse createDocument(SentRequest request, ResponseHead head, Body body, String contentType) {
-        CacheDirectives directives = getDirectives(head);
-        boolean shared = PodResponse.canStandIn(request.scope(), head, directives);
+    private PodResponse createDocument(SentRequest request, Body body, Metadata metadata) {
+        CacheDirectives directives = getDirectives(metadata.fields());
+        boolean shared = PodResponse.canStandIn(request.scope(), metadata.status(), directives);
         FetchResult result = new FetchResult.Fetched(
                 body.bytes(),
-                contentType,
+                metadata.contentType(),
                 body.sha256(),
                 request.scope().isAnonymous() ? Access.ANONYMOUS : Access.CREDENTIALED,
                 request.sentAtMillis(),
                 request.sentAtNanos(),
                 shared ? SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
-        return new PodResponse(result, request.scope(), head, directives, request.sentAtNanos());
+        return new PodResponse(result, request.scope(), metadata.status(), metadata.entityTag(), directives, request.sentAtNanos());
     }
 
-    private CacheDirectives getDirectives(ResponseHead head) {
+    private CacheDirectives getDirectives(CacheDirectives.Fields fields) {
         if (directivesMemo.size() >= MAX_MEMO_SIZE) {
             directivesMemo.clear();
         }
-        return directivesMemo.computeIfAbsent(CacheDirectives.Fields.of(head), CacheDirectives::parse);
+        return directivesMemo.computeIfAbsent(fields, CacheDirectives::parse);
     }
 
     private static FetchResult resolveRedirect(DocumentUrl url, ResponseHead head) {
@@ -119,8 +123,11 @@ public final class ResponseInterpreter {
                 : new FetchResult.Redirected(target);
     }
 
-    private static String getContentType(ResponseHead head) {
-        String contentType = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
-        return contentType.substring(0, Math.min(contentType.length(), MAX_CONTENT_TYPE_LENGTH));
+    /** Returns the same instance for a run of equal values, so that stored responses share it. */
+    private String getContentType(ResponseHead head) {
+        CharSequence value = requireNonNullElse(head.getRawField(Field.CONTENT_TYPE), "application/octet-stream");
+        return AsciiString.contentEquals(value, lastRdfContentType)
+                ? lastRdfContentType
+                : value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH)).toString();
     }
 }

@@ -19,8 +19,8 @@ import java.util.Objects;
 /** Decodes a server's frames with Netty's frame reader and HPACK decoder and passes them to the connection. */
 final class Http2Reader extends ByteToMessageDecoder {
     private final Http2Connection connection;
-    private final Http2FrameReader frameReader =
-            new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(false, PodHttpClient.MAX_HEAD_BYTES));
+    private final Http2HeadDecoder headDecoder = new Http2HeadDecoder();
+    private final Http2FrameReader frameReader = new DefaultHttp2FrameReader(headDecoder);
     private final Http2FrameListener listener = new Listener();
     private int consumedWindowBytes;
 
@@ -66,11 +66,7 @@ final class Http2Reader extends ByteToMessageDecoder {
         @Override
         public void onHeadersRead(
                 ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endOfStream) {
-            ResponseHead head = new ResponseHead(ResponseHead.parseNumber(Objects.toString(headers.status(), null)));
-            for (Map.Entry<CharSequence, CharSequence> field : headers) {
-                head.addField(field.getKey(), field.getValue());
-            }
-            connection.receiveHead(streamId, head, endOfStream);
+            connection.receiveHead(streamId, headDecoder.getHead(), endOfStream);
         }
 
         @Override

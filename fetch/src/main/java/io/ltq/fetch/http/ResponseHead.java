@@ -1,10 +1,14 @@
 package io.ltq.fetch.http;
+import java.util.Objects;
 
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The status and those header fields of a response that the fetcher reads. Not modified once it is reported. */
+/**
+ * The status and those header fields of a response that the fetcher reads. Values stay in the decoder's representation,
+ * because few are ever needed as strings. Not modified once it is reported.
+ */
 public final class ResponseHead {
     public enum Field {
         AGE,
@@ -27,7 +31,7 @@ public final class ResponseHead {
             .map(field -> AsciiString.of(field.name().replace('_', '-')).toLowerCase())
             .toArray(AsciiString[]::new);
 
-    private final @Nullable String[] values = new String[FIELDS.length];
+    private final @Nullable CharSequence[] values = new CharSequence[FIELDS.length];
     private final int status;
 
     public ResponseHead(int status) {
@@ -40,7 +44,7 @@ public final class ResponseHead {
         for (int index = 0; index < NAMES.length; index++) {
             if (NAMES[index].length() == length && NAMES[index].contentEqualsIgnoreCase(name)) {
                 boolean replaces = values[index] == null || FIELDS[index] == Field.CONTENT_TYPE;
-                values[index] = replaces ? value.toString() : values[index] + "," + value;
+                values[index] = replaces ? value : values[index] + "," + value;
                 return;
             }
         }
@@ -51,16 +55,21 @@ public final class ResponseHead {
     }
 
     public @Nullable String getField(Field field) {
+        return Objects.toString(getRawField(field), null);
+    }
+
+    /** Returns a field's value without a copy: a {@link String} or an {@link AsciiString}. */
+    public @Nullable CharSequence getRawField(Field field) {
         return values[field.ordinal()];
     }
 
     /** Returns a field's value as a non-negative integer, at most {@link Integer#MAX_VALUE}; -1 if it is not one. */
     public int getNumber(Field field) {
-        return parseNumber(getField(field));
+        return parseNumber(getRawField(field));
     }
 
     /** Parses as {@link #getNumber} does. */
-    public static int parseNumber(@Nullable String text) {
+    public static int parseNumber(@Nullable CharSequence text) {
         if (text == null || text.isEmpty()) {
             return -1;
         }
@@ -75,22 +84,4 @@ public final class ResponseHead {
         return (int) number;
     }
 
-    /** Returns the total length of the stored values. */
-    public int getValueBytes() {
-        int byteCount = 0;
-        for (String value : values) {
-            byteCount += value == null ? 0 : value.length();
-        }
-        return byteCount;
-    }
-
-    /** Returns this stored head as updated by a 304 response (RFC 9111, section 3.2). */
-    public ResponseHead mergeWith(ResponseHead notModified) {
-        ResponseHead merged = new ResponseHead(status);
-        for (Field field : FIELDS) {
-            String update = notModified.getField(field);
-            merged.values[field.ordinal()] = update != null || field == Field.AGE ? update : getField(field);
-        }
-        return merged;
-    }
 }

@@ -149,7 +149,7 @@ polluter.polluteCaches();
     /** Private documents are equally popular; a few public ones are far more popular than the rest. */
     private String createVisitPrefix(Random random) {
         boolean isPublic = random.nextBoolean();
-        int rank = (int) (Math.pow(random.nextDouble(), isPublic ? 4 : 1) * PODS_PER_VISIBILITY * VISITS_PER_POD);
+        int rank = (int) (Math.pow(random.nextDouble(), isPublic ? 10 : 1) * PODS_PER_VISIBILITY * VISITS_PER_POD);
         int pod = rank % PODS_PER_VISIBILITY;
         return origins.get(pod % origins.size()) + (isPublic ? "/public" : "/private") + pod + "/posts/" + rank / PODS_PER_VISIBILITY;
     }
