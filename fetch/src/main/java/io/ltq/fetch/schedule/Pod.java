@@ -1,4 +1,7 @@
 package io.ltq.fetch.schedule;
+import io.ltq.fetch.pod.DocumentUrl;
+import java.util.HashMap;
+import java.util.Map;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,10 +15,18 @@ import org.jspecify.annotations.Nullable;
  * {@link RunningClock}. Confined to the pod's event loop.
  */
 final class Pod {
+    private static final int TYPICAL_REQUEST_COUNT = 4;
+
     final String key;
     final PermitLimiter limiter = new PermitLimiter();
     /** The exchanges that were sent and have not ended. */
-    final List<PodExchange> openExchanges = new ArrayList<>(4);
+    final List<PodExchange> openExchanges = new ArrayList<>(TYPICAL_REQUEST_COUNT);
+
+    /**
+     * The head of each URL's list of open requests; present only while there is one. It is allocated next to the
+     * requests, whereas one table for all pods costs a cache miss and a dirty card per access.
+     */
+    private @Nullable Map<String, PodRequest> requestsByUrl;
 
     int shard;
     /** Present only while requests wait for permits. */
@@ -76,6 +87,40 @@ final class Pod {
                 && !writeInProgress
                 && nowNanos >= pausedUntilNanos
                 && limiter.isUnused(nowNanos);
+    }
+
+    @Nullable PodRequest findFirstRequest(DocumentUrl url) {
+        return requestsByUrl == null ? null : requestsByUrl.get(url.text());
+    }
+
+    void addRequest(PodRequest request) {
+        if (requestsByUrl == null) {
+            requestsByUrl = new HashMap<>(TYPICAL_REQUEST_COUNT);
+        }
+        request.nextForUrl = requestsByUrl.put(request.url.text(), request);
+    }
+
+    /** Removes {@code request} if it was added, and returns the first of the other open requests for its URL. */
+    @Nullable PodRequest removeRequest(PodRequest request) {
+        if (requestsByUrl == null) {
+            return null;
+        }
+        PodRequest first = requestsByUrl.remove(request.url.text());
+        if (request.equals(first)) {
+            first = request.nextForUrl;
+        }
+        for (PodRequest other = first; other != null; other = other.nextForUrl) {
+            if (request.equals(other.nextForUrl)) {
+                other.nextForUrl = request.nextForUrl;
+            }
+        }
+        if (first != null) {
+            requestsByUrl.put(request.url.text(), first);
+        } else if (requestsByUrl.isEmpty()) {
+            requestsByUrl = null;
+        }
+        request.nextForUrl = null;
+        return first;
     }
 
     boolean hasQueuedRequests() {

@@ -35,8 +35,6 @@ final class RequestCoalescer {
     private final RunningClock clock;
     private final ResponseCache cache;
     private final UrlHistory history;
-    /** The head of each URL's list of open requests. */
-    private final Map<String, PodRequest> requestsByUrl = new HashMap<>();
 
     RequestCoalescer(PodScheduler scheduler, RunningClock clock, ResponseCache cache) {
         this.scheduler = scheduler;
@@ -56,7 +54,7 @@ final class RequestCoalescer {
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
         }
-        PodRequest first = requestsByUrl.get(waiter.url.text());
+        PodRequest first = pod.findFirstRequest(waiter.url);
         if (token != null && tryJoin(first, pod, waiter, waiter.scope)) {
             return null;
         }
@@ -70,8 +68,7 @@ final class RequestCoalescer {
             classifyAnonymousRequest(request, first);
         }
         request.addWaiter(waiter);
-        request.nextForUrl = first;
-        requestsByUrl.put(waiter.url.text(), request);
+pod.addRequest(request);
         return request;
     }
 
@@ -116,20 +113,7 @@ final class RequestCoalescer {
     /** Returns the first of the other open requests for the same URL. */
     private @Nullable PodRequest removeRequest(PodRequest request) {
         request.state = State.ENDED;
-        PodRequest first = requestsByUrl.remove(request.url.text());
-        if (request.equals(first)) {
-            first = request.nextForUrl;
-        }
-        for (PodRequest other = first; other != null; other = other.nextForUrl) {
-            if (request.equals(other.nextForUrl)) {
-                other.nextForUrl = request.nextForUrl;
-            }
-        }
-        if (first != null) {
-            requestsByUrl.put(request.url.text(), first);
-        }
-        request.nextForUrl = null;
-        return first;
+return request.pod.removeRequest(request);
     }
 
     private boolean canServe(PodResponse response, Waiter waiter) {
