@@ -1,4 +1,5 @@
 package io.ltq.fetch.cache;
+import io.ltq.fetch.credential.CredentialScope;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -34,9 +35,14 @@ public final class UrlHistory {
     // The offsets of a slot's fields. Times are milliseconds modulo 2^32.
     private static final int URL_HASH = 0;
     private static final int RESPONSE_TIME = 1;
-    private static final int VISIBILITY = 2;
+    private static final int FLAGS = 2;
     private static final int VISIBILITY_TIME = 3;
     private static final int SLOT_LENGTH = 4;
+
+    // The bits of the field FLAGS.
+    private static final int VISIBILITY_MASK = 3;
+    private static final int STORED_ANONYMOUS = 4;
+    private static final int STORED_CREDENTIALED = 8;
 
     private final int[] slots = new int[SLOT_COUNT * SLOT_LENGTH];
     private final RunningClock clock;
@@ -51,9 +57,15 @@ public final class UrlHistory {
         return slots[slot + URL_HASH] == url.text().hashCode() ? getAgeMillis(slot + RESPONSE_TIME) : Long.MAX_VALUE;
     }
 
+    /** Returns whether a response for {@code url} is remembered as stored: an anonymous one if {@code scope} is, else another. */
+    public boolean wasStored(DocumentUrl url, CredentialScope scope) {
+        int slot = getSlot(url);
+        return slots[slot + URL_HASH] == url.text().hashCode() && (slots[slot + FLAGS] & getStoredFlag(scope)) != 0;
+    }
+
     public Visibility getVisibility(DocumentUrl url) {
         int slot = getSlot(url);
-        Visibility visibility = VISIBILITIES[slots[slot + VISIBILITY]];
+        Visibility visibility = VISIBILITIES[slots[slot + FLAGS] & VISIBILITY_MASK];
         boolean expired =
                 visibility == Visibility.RESTRICTED && getAgeMillis(slot + VISIBILITY_TIME) > RESTRICTED_HINT_MS;
         return expired || slots[slot + URL_HASH] != url.text().hashCode() ? Visibility.UNKNOWN : visibility;
@@ -74,9 +86,10 @@ public final class UrlHistory {
         }
         int slot = getSlot(url);
         Visibility previous = getVisibility(url);
+        int storedFlags = slots[slot + URL_HASH] == url.text().hashCode() ? slots[slot + FLAGS] & ~VISIBILITY_MASK : 0;
         slots[slot + URL_HASH] = url.text().hashCode();
         slots[slot + RESPONSE_TIME] = getNowMillis();
-        slots[slot + VISIBILITY] = previous.ordinal();
+        slots[slot + FLAGS] = previous.ordinal() | storedFlags | (stored ? getStoredFlag(response.scope()) : 0);
         // A credentialed response cannot show that a document is restricted: some servers mark them all private.
         if (response.scope().isAnonymous()) {
             if (!(response.result() instanceof FetchResult.Missed)) {
@@ -91,7 +104,7 @@ public final class UrlHistory {
     }
 
     private void setVisibility(int slot, Visibility visibility) {
-        slots[slot + VISIBILITY] = visibility.ordinal();
+        slots[slot + FLAGS] = (slots[slot + FLAGS] & ~VISIBILITY_MASK) | visibility.ordinal();
         slots[slot + VISIBILITY_TIME] = getNowMillis();
     }
 
@@ -101,6 +114,10 @@ public final class UrlHistory {
 
     private int getNowMillis() {
         return (int) (clock.getNanos() / 1_000_000);
+    }
+
+    private static int getStoredFlag(CredentialScope scope) {
+        return scope.isAnonymous() ? STORED_ANONYMOUS : STORED_CREDENTIALED;
     }
 
     private static int getSlot(DocumentUrl url) {

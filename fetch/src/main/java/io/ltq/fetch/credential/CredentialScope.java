@@ -17,10 +17,12 @@ public final class CredentialScope {
 
     private final byte[] credentialHash;
     private final int hashCode;
+    private final boolean anonymous;
 
     private CredentialScope(byte[] credentialHash) {
         this.credentialHash = credentialHash;
         this.hashCode = Arrays.hashCode(credentialHash);
+this.anonymous = credentialHash.length == 0;
     }
 
     /** The hash covers the type and every secret, so a DPoP token without its private key has another scope. */
@@ -32,12 +34,12 @@ public final class CredentialScope {
     }
 
     public boolean isAnonymous() {
-        return credentialHash.length == 0;
+        return anonymous;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof CredentialScope scope && Arrays.equals(credentialHash, scope.credentialHash);
+        return other instanceof CredentialScope scope && hashCode == scope.hashCode && Arrays.equals(credentialHash, scope.credentialHash);
     }
 
     @Override

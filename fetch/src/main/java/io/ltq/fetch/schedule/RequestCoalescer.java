@@ -47,10 +47,8 @@ final class RequestCoalescer {
     @Nullable
     PodRequest attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
-        boolean seenBefore = history.getResponseAgeMillis(waiter.url) != Long.MAX_VALUE;
-        PodResponse storedAnonymous =
-                seenBefore || pod.hasStoredResponse ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS) : null;
-        PodResponse storedOwn = token != null && seenBefore ? cache.findResponse(waiter.url, waiter.scope) : null;
+        PodResponse storedAnonymous = pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS) ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS) : null;
+        PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope) ? cache.findResponse(waiter.url, waiter.scope) : null;
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
         }
