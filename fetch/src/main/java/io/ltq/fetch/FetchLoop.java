@@ -1,4 +1,5 @@
 package io.ltq.fetch;
+import java.util.ArrayList;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -34,6 +35,7 @@ final class FetchLoop implements SchedulerHost {
     private static final int FULL_BATCHING_DEMAND = 6000;
 
     private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final int PREFETCH_BATCH_SIZE = 128;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
@@ -45,6 +47,7 @@ final class FetchLoop implements SchedulerHost {
     private final DominantOrigins dominantOrigins = new DominantOrigins();
 
     private final Queue<List<Waiter>> inbox = new ConcurrentLinkedQueue<>();
+    private final List<Waiter> batch = new ArrayList<>();
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
     private volatile boolean batching;
@@ -161,7 +164,20 @@ final class FetchLoop implements SchedulerHost {
 
     private void drainInbox() {
         for (List<Waiter> waiters = inbox.poll(); waiters != null; waiters = inbox.poll()) {
-            waiters.forEach(this::acceptWaiter);
+            batch.addAll(waiters);
+            if (batch.size() >= PREFETCH_BATCH_SIZE) {
+                acceptBatch();
+            }
+        }
+        acceptBatch();
+    }
+
+    private void acceptBatch() {
+        try {
+            scheduler.prefetchWaiters(batch);
+            batch.forEach(this::acceptWaiter);
+        } finally {
+            batch.clear();
         }
     }
 

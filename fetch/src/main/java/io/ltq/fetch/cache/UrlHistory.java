@@ -1,4 +1,5 @@
 package io.ltq.fetch.cache;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.credential.CredentialScope;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -61,6 +62,10 @@ public final class UrlHistory {
     public boolean wasStored(DocumentUrl url, CredentialScope scope) {
         int slot = getSlot(url);
         return slots[slot + URL_HASH] == url.text().hashCode() && (slots[slot + FLAGS] & getStoredFlag(scope)) != 0;
+    }
+
+    public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
+        prefetcher.consumeValue(slots[getSlot(url)]);
     }
 
     public Visibility getVisibility(DocumentUrl url) {

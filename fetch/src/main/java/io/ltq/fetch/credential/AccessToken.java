@@ -1,4 +1,5 @@
 package io.ltq.fetch.credential;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -29,6 +30,10 @@ public final class AccessToken {
     /** Returns the fields that authorize one GET of {@code url}. */
     public List<HeaderField> createHeaderFields(DocumentUrl url) {
         return signer == null ? bearerFields : List.of(authorization, signer.createProof("GET", url, tokenHash));
+    }
+
+    public void prefetchValue(Prefetcher prefetcher) {
+        authorization.prefetchValue(prefetcher);
     }
 
     /** Remembers the response's DPoP nonce and returns whether the server asks to repeat the request with it. */

@@ -46,12 +46,13 @@ public final class CredentialRegistry {
     public Credential prepareCredential(PodCredential credential) {
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
-            return new Credential(scope, true, createFixedSource(new AccessToken(bearer.token(), null)));
+            AccessToken token = new AccessToken(bearer.token(), null);
+return new Credential(scope, token, createFixedSource(token));
         }
         try {
-            return new Credential(scope, false, tokenSources.get(scope, key -> createBoundSource(credential)));
+            return new Credential(scope, null, tokenSources.get(scope, key -> createBoundSource(credential)));
         } catch (LtqException e) {
-            return new Credential(scope, false, () -> CompletableFuture.failedFuture(e));
+            return new Credential(scope, null, () -> CompletableFuture.failedFuture(e));
         }
     }
 

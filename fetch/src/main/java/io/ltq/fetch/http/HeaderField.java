@@ -1,4 +1,5 @@
 package io.ltq.fetch.http;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -42,6 +43,10 @@ public final class HeaderField {
     public HeaderField(Name name, String value) {
         this.name = name;
         this.value = value.getBytes(ISO_8859_1);
+    }
+
+    public void prefetchValue(Prefetcher prefetcher) {
+        prefetcher.prefetchRange(value, 0, value.length);
     }
 
     public Name getName() {

@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -73,6 +74,10 @@ final class PermitLimiter {
     /** Returns whether all permits are free, so that a new limiter could replace this one. */
     boolean isUnused(long nowNanos) {
         return reservedCount == 0 && getUsedCount(nowNanos) == 0;
+    }
+
+    void prefetchState(Prefetcher prefetcher) {
+        prefetcher.consumeValue((int) releaseTimes[0]);
     }
 
     private int getUsedCount(long nowNanos) {

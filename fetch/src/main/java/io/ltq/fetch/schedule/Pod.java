@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.util.HashMap;
 import java.util.Map;
@@ -121,6 +122,11 @@ final class Pod {
         }
         request.nextForUrl = null;
         return first;
+    }
+
+    void prefetchState(Prefetcher prefetcher) {
+        prefetcher.consumeValue(shard + openExchanges.size());
+        limiter.prefetchState(prefetcher);
     }
 
     boolean hasQueuedRequests() {

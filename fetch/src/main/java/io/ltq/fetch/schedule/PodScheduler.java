@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.fetch.cache.UrlHistory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -43,6 +44,7 @@ public final class PodScheduler {
     final StragglerMonitor stragglers;
     private final LoadShedder shedder = new LoadShedder(this);
     private final SendAuthority authority;
+    private final WaiterPrefetcher prefetcher;
 
     public PodScheduler(
             SchedulerHost host,
@@ -56,8 +58,15 @@ public final class PodScheduler {
         this.clock = clock;
         this.counters = counters;
         outcomes = new WaiterOutcomes(host, clock, counters);
-        coalescer = new RequestCoalescer(this, clock, cache);
+UrlHistory history = new UrlHistory(clock);
+coalescer = new RequestCoalescer(this, clock, cache, history);
+prefetcher = new WaiterPrefetcher(pods, history);
         stragglers = new StragglerMonitor(this, hedgeDelay);
+    }
+
+    /** Makes the following calls of {@link #submitWaiter} for {@code waiters} faster. */
+    public void prefetchWaiters(List<Waiter> waiters) {
+        prefetcher.prefetchWaiters(waiters);
     }
 
     public void submitWaiter(Waiter waiter) {
@@ -68,6 +77,8 @@ public final class PodScheduler {
             outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0));
         } else if (credential == null) {
             admitWaiter(waiter, null);
+} else if (credential.bearerToken() != null) {
+admitWaiter(waiter, credential.bearerToken());
         } else {
             submitWithToken(waiter, credential.tokenSource().getToken());
         }

@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,6 +32,13 @@ final class PodTable {
 
     boolean containsPod(String key) {
         return pods.containsKey(key);
+    }
+
+    void prefetchPod(String key, Prefetcher prefetcher) {
+        Pod pod = pods.get(key);
+        if (pod != null) {
+            pod.prefetchState(prefetcher);
+        }
     }
 
     Pod getOrCreatePod(String key, int shard) {

@@ -36,11 +36,11 @@ final class RequestCoalescer {
     private final ResponseCache cache;
     private final UrlHistory history;
 
-    RequestCoalescer(PodScheduler scheduler, RunningClock clock, ResponseCache cache) {
+    RequestCoalescer(PodScheduler scheduler, RunningClock clock, ResponseCache cache, UrlHistory history) {
         this.scheduler = scheduler;
         this.clock = clock;
         this.cache = cache;
-        history = new UrlHistory(clock);
+        this.history = history;
     }
 
     /** Returns the new request that {@code waiter} needs, if any. {@code token} is null for an anonymous waiter. */

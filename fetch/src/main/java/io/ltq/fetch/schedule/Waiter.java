@@ -82,7 +82,7 @@ public final class Waiter {
         location = currentLocator.locatePod(url);
         Credential offered = requester.credential;
         credential =
-                offered != null && (!offered.replayable() || location.rules().acceptsBearer()) ? offered : null;
+                offered != null && (!offered.isReplayable() || location.rules().acceptsBearer()) ? offered : null;
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
