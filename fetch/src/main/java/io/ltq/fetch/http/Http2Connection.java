@@ -1,4 +1,6 @@
 package io.ltq.fetch.http;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -30,6 +32,8 @@ final class Http2Connection extends Connection {
     private final HpackEncoder encoder;
     private final List<Exchange> written = new ArrayList<>();
     private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
+    private final List<Exchange> answered = new ArrayList<>();
+    private final Prefetcher prefetcher = new Prefetcher();
     private long maxStreamCount = Integer.MAX_VALUE;
     private int nextStreamId = 1;
     /** TCP delivers in order, so all requests up to this one have arrived. */
@@ -99,6 +103,23 @@ final class Http2Connection extends Connection {
         List<Transfer> failed = List.copyOf(streams.values());
         streams.clear();
         failed.forEach(transfer -> transfer.failTransfer(requireNonNullElse(failure, Failure.INTERRUPTED)));
+    }
+
+    /** Overlaps the cache misses on requests that were last touched a response time ago. */
+    void prefetchStreams(IntArrayList streamIds) {
+        for (int index = 0; index < streamIds.size(); index++) {
+            Transfer transfer = streams.get(streamIds.getInt(index));
+            if (transfer != null) {
+                answered.add(transfer.exchange);
+            }
+        }
+        for (Exchange exchange : answered) {
+            prefetcher.consumeValue(exchange.getUrl().text().length());
+        }
+        for (Exchange exchange : answered) {
+            exchange.prefetchState(prefetcher);
+        }
+        answered.clear();
     }
 
     void receiveHead(int streamId, ResponseHead head, boolean endOfStream) {

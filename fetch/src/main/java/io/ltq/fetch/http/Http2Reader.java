@@ -1,4 +1,8 @@
 package io.ltq.fetch.http;
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,21 +22,29 @@ import java.util.Objects;
 
 /** Decodes a server's frames with Netty's frame reader and HPACK decoder and passes them to the connection. */
 final class Http2Reader extends ByteToMessageDecoder {
+    private static final int TYPE_OFFSET = 3;
+    private static final int STREAM_ID_OFFSET = 5;
+
     private final Http2Connection connection;
     private final Http2HeadDecoder headDecoder = new Http2HeadDecoder();
     private final Http2FrameReader frameReader = new DefaultHttp2FrameReader(headDecoder);
     private final Http2FrameListener listener = new Listener();
+    private final IntArrayList answeredStreamIds = new IntArrayList();
     private int consumedWindowBytes;
 
     Http2Reader(Http2Connection connection) {
         this.connection = connection;
     }
 
+    /** Reads whole frames only, so that {@code input} always starts at a frame header. */
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         try {
-            frameReader.readFrame(context, input, listener);
+            ByteBuf frames = input.readSlice(scanFrames(input));
+            connection.prefetchStreams(answeredStreamIds);
+            frameReader.readFrame(context, frames, listener);
         } catch (Http2Exception e) {
+input.skipBytes(input.readableBytes());
             connection.closeConnection(Failure.INTERRUPTED);
         }
     }
@@ -47,6 +59,27 @@ final class Http2Reader extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         connection.handleError(cause);
+    }
+
+    /** Returns the length of the whole frames in {@code input}, and lists the streams of their HEADERS frames. */
+    private int scanFrames(ByteBuf input) throws Http2Exception {
+        answeredStreamIds.clear();
+        int start = input.readerIndex();
+        while (start + FRAME_HEADER_LENGTH <= input.writerIndex()) {
+            int payloadLength = input.getUnsignedMedium(start);
+            if (payloadLength > DEFAULT_MAX_FRAME_SIZE) {
+                throw Http2Exception.connectionError(Http2Error.FRAME_SIZE_ERROR, "Frame length %d exceeds %d", payloadLength, DEFAULT_MAX_FRAME_SIZE);
+            }
+            int end = start + FRAME_HEADER_LENGTH + payloadLength;
+            if (end > input.writerIndex()) {
+                break;
+            }
+            if (input.getByte(start + TYPE_OFFSET) == Http2FrameTypes.HEADERS) {
+                answeredStreamIds.add(input.getInt(start + STREAM_ID_OFFSET));
+            }
+            start = end;
+        }
+        return start - input.readerIndex();
     }
 
     private final class Listener extends Http2FrameAdapter {

@@ -125,7 +125,7 @@ final class Pod {
     }
 
     void prefetchState(Prefetcher prefetcher) {
-        prefetcher.consumeValue(shard + openExchanges.size());
+        prefetcher.consumeValue(shard + openExchanges.size() + (requestsByUrl == null ? 0 : requestsByUrl.size()));
         limiter.prefetchState(prefetcher);
     }
 

@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNull;
 
@@ -119,6 +120,12 @@ final class PodExchange implements Exchange {
     @Override
     public boolean isAuthorized() {
         return getPermitCount() > 0;
+    }
+
+    @Override
+    public void prefetchState(Prefetcher prefetcher) {
+        pod.prefetchState(prefetcher);
+        request.prefetchWaiter(prefetcher);
     }
 
     @Override

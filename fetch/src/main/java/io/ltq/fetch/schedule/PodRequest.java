@@ -1,4 +1,5 @@
 package io.ltq.fetch.schedule;
+import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -80,6 +81,14 @@ final class PodRequest {
         waiter.next = firstWaiter;
         firstWaiter = waiter;
         minTimeoutMs = Math.min(minTimeoutMs, waiter.requester.context.fetchTimeoutMs());
+    }
+
+    void prefetchWaiter(Prefetcher prefetcher) {
+        if (firstWaiter != null) {
+            Requester requester = firstWaiter.requester;
+            // The identity hash code is in the object header, the one part of a listener that can be read from here.
+            prefetcher.consumeValue(requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
+        }
     }
 
     boolean hasWaiters() {
