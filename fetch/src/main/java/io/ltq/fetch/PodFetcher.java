@@ -120,7 +120,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return cache.getSizeBytes();
     }
 
-    /** Returns the pods whose demand reached their limit in the previous second, or that still have a queue from that. */
+    /** Returns the pods whose demand reached their limit in the previous second, or that have a lasting queue. */
     public List<PodLoad> getHottestPods(int limit) {
         return router.getLoops().stream()
                 .flatMap(loop -> loop.scheduler.getHottestPods().stream())

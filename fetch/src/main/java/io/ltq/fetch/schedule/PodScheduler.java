@@ -186,6 +186,9 @@ admitWaiter(waiter, credential.bearerToken());
         long nowNanos = clock.getNanos();
         int permitCount = getPermitCount(pod.shard);
         long nextSendNanos = sendQueuedRequests(pod, queue, permitCount);
+        if (nowNanos >= pod.nextSheddingNanos) {
+            pods.markHot(pod);
+        }
         boolean faultDelayed = permitCount < MIN_REGULAR_PERMIT_COUNT;
         if (faultDelayed != pod.faultDelayed) {
             pod.faultDelayed = faultDelayed;

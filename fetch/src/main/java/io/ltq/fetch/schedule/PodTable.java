@@ -62,7 +62,14 @@ final class PodTable {
             pod.demandWindow = demandWindow;
             pod.demandCount = 0;
         }
-        if (++pod.demandCount >= MIN_REPORTED_DEMAND && !pod.hot) {
+        if (++pod.demandCount >= MIN_REPORTED_DEMAND) {
+            markHot(pod);
+        }
+    }
+
+    /** Makes {@code pod} a candidate for the hottest pods, in this second and for as long as it has a queue. */
+    void markHot(Pod pod) {
+        if (!pod.hot) {
             pod.hot = true;
             hotPods.add(pod);
         }

@@ -78,6 +78,17 @@ class PodLimitTest {
     }
 
     @Test
+    void reportsBacklogThatGrewUnderLowDemand() {
+        pods.permitCount = 0;
+        for (int second = 0; second < 4; second++) {
+            pods.requestDocuments("alice", "/pod/" + second, 5);
+            pods.runFor(1100);
+        }
+
+        assertThat(pods.scheduler.getHottestPods()).containsExactly(new PodLoad(SimulatedPods.ORIGIN + "/pod/", 5, 20));
+    }
+
+    @Test
     void sendsTenRequestsAtOnceAndNeverShedsOneUser() {
         List<Demand> demands = pods.requestDocuments("alice", "/pod/", 200);
         pods.runFor(5000);
