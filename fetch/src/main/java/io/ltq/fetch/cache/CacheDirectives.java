@@ -1,13 +1,11 @@
 package io.ltq.fetch.cache;
-import java.util.Objects;
-
-import static java.util.Objects.requireNonNullElse;
 
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param shareable whether, as an anonymous 200, it may stand in for a request with a credential
  * @param declaredPublic whether the server says that anyone may read the document
  */
-public record CacheDirectives(Fields fields, int lifetimeSeconds, boolean storable, boolean shareable, boolean declaredPublic) {
+public record CacheDirectives(
+        Fields fields, int lifetimeSeconds, boolean storable, boolean shareable, boolean declaredPublic) {
     private static final Pattern PUBLIC_READ = Pattern.compile(
             "(?:^|,)\\s*+public\\s*+=\\s*+\"[\\w\\s]{0,64}?\\bread\\b[\\w\\s]*+\"", Pattern.CASE_INSENSITIVE);
 
@@ -66,7 +65,8 @@ public record CacheDirectives(Fields fields, int lifetimeSeconds, boolean storab
                 storable && !control.containsKey("private") && (publicRead || !vary.containsKey("authorization"));
         int maxAge = control.getOrDefault("max-age", control.getOrDefault("s-maxage", 0));
         int lifetime = Math.max(0, Math.min(maxAge, control.getOrDefault("s-maxage", maxAge))) - fields.ageSeconds();
-        return new CacheDirectives(fields,
+        return new CacheDirectives(
+                fields,
                 storable && !control.containsKey("no-cache") ? Math.max(0, lifetime) : 0,
                 storable,
                 shareable,

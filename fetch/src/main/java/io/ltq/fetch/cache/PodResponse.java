@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.credential.CredentialScope;
-import io.ltq.fetch.http.ResponseHead;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param sentAtNanos when the request was sent, on the process's monotonic clock
  */
 public record PodResponse(
-        FetchResult result, CredentialScope scope, int status, @Nullable CharSequence entityTag, CacheDirectives directives, long sentAtNanos) {
+        FetchResult result,
+        CredentialScope scope,
+        int status,
+        @Nullable CharSequence entityTag,
+        CacheDirectives directives,
+        long sentAtNanos) {
     /** Returns whether this response may answer a request that {@code context} would send under {@code requestScope}. */
     public boolean canServe(CredentialScope requestScope, FetchContext context, long nowNanos) {
         if (!scope.equals(requestScope) && !canStandIn()) {
@@ -51,8 +55,12 @@ public record PodResponse(
 
     /** Returns the total length of what this response retains of its header fields. */
     int getFieldBytes() {
-        int targetLength = result instanceof FetchResult.Redirected redirected ? redirected.location().length() : 0;
-        return targetLength + (entityTag == null ? 0 : entityTag.length()) + directives.fields().getValueBytes();
+        int targetLength = result instanceof FetchResult.Redirected redirected
+                ? redirected.location().length()
+                : 0;
+        return targetLength
+                + (entityTag == null ? 0 : entityTag.length())
+                + directives.fields().getValueBytes();
     }
 
     int getBodyLength() {

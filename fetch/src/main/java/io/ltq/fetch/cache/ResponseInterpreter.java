@@ -1,5 +1,4 @@
 package io.ltq.fetch.cache;
-import io.netty.util.AsciiString;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +14,7 @@ import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.jena.rfc3986.IRI3986;
@@ -30,7 +30,8 @@ public final class ResponseInterpreter {
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
 
-    private record Metadata(int status, String contentType, @Nullable CharSequence entityTag, CacheDirectives.Fields fields) {}
+    private record Metadata(
+            int status, String contentType, @Nullable CharSequence entityTag, CacheDirectives.Fields fields) {}
 
     private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
     private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
@@ -49,16 +50,25 @@ public final class ResponseInterpreter {
 
     /** Interprets a response for which {@link #hasRdfBody} holds. */
     public PodResponse interpretDocument(SentRequest request, ResponseHead head, Body body) {
-        return createDocument(request, body, new Metadata(head.getStatus(), getContentType(head), head.getRawField(Field.ETAG), CacheDirectives.Fields.of(head)));
+        return createDocument(
+                request,
+                body,
+                new Metadata(
+                        head.getStatus(),
+                        getContentType(head),
+                        head.getRawField(Field.ETAG),
+                        CacheDirectives.Fields.of(head)));
     }
 
     /** Interprets any other response. {@code revalidated} is the stored response whose entity tag the request had. */
     public PodResponse interpretHead(SentRequest request, ResponseHead head, @Nullable PodResponse revalidated) {
         int status = head.getStatus();
-CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
+        CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
         if (status == 304 && revalidated != null && revalidated.result() instanceof FetchResult.Fetched stored) {
             CharSequence entityTag = head.getRawField(Field.ETAG);
-            Metadata metadata = new Metadata(revalidated.status(), stored.contentType(),
+            Metadata metadata = new Metadata(
+                    revalidated.status(),
+                    stored.contentType(),
                     entityTag == null ? revalidated.entityTag() : entityTag,
                     revalidated.directives().fields().mergeWith(fields));
             return createDocument(request, new Body(stored.body(), stored.sha256()), metadata);
@@ -105,7 +115,8 @@ CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
                 request.sentAtMillis(),
                 request.sentAtNanos(),
                 shared ? SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
-        return new PodResponse(result, request.scope(), metadata.status(), metadata.entityTag(), directives, request.sentAtNanos());
+        return new PodResponse(
+                result, request.scope(), metadata.status(), metadata.entityTag(), directives, request.sentAtNanos());
     }
 
     private CacheDirectives getDirectives(CacheDirectives.Fields fields) {
@@ -128,6 +139,7 @@ CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
         CharSequence value = requireNonNullElse(head.getRawField(Field.CONTENT_TYPE), "application/octet-stream");
         return AsciiString.contentEquals(value, lastRdfContentType)
                 ? lastRdfContentType
-                : value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH)).toString();
+                : value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH))
+                        .toString();
     }
 }

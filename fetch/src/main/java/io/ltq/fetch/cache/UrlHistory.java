@@ -1,11 +1,11 @@
 package io.ltq.fetch.cache;
-import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.fetch.credential.CredentialScope;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import it.unimi.dsi.fastutil.HashCommon;
 

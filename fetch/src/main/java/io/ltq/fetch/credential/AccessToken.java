@@ -1,9 +1,9 @@
 package io.ltq.fetch.credential;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.nimbusds.jose.util.Base64URL;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.Sha256;

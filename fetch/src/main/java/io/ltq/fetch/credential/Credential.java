@@ -1,4 +1,5 @@
 package io.ltq.fetch.credential;
+
 import org.jspecify.annotations.Nullable;
 
 /**

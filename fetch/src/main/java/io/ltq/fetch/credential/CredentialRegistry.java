@@ -47,7 +47,7 @@ public final class CredentialRegistry {
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
             AccessToken token = new AccessToken(bearer.token(), null);
-return new Credential(scope, token, createFixedSource(token));
+            return new Credential(scope, token, createFixedSource(token));
         }
         try {
             return new Credential(scope, null, tokenSources.get(scope, key -> createBoundSource(credential)));

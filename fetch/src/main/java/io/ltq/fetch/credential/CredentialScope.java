@@ -22,7 +22,7 @@ public final class CredentialScope {
     private CredentialScope(byte[] credentialHash) {
         this.credentialHash = credentialHash;
         this.hashCode = Arrays.hashCode(credentialHash);
-this.anonymous = credentialHash.length == 0;
+        this.anonymous = credentialHash.length == 0;
     }
 
     /** The hash covers the type and every secret, so a DPoP token without its private key has another scope. */
@@ -39,7 +39,9 @@ this.anonymous = credentialHash.length == 0;
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof CredentialScope scope && hashCode == scope.hashCode && Arrays.equals(credentialHash, scope.credentialHash);
+        return other instanceof CredentialScope scope
+                && hashCode == scope.hashCode
+                && Arrays.equals(credentialHash, scope.credentialHash);
     }
 
     @Override

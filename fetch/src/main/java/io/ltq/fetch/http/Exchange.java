@@ -1,6 +1,6 @@
 package io.ltq.fetch.http;
-import io.ltq.engine.rdf.Prefetcher;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.List;

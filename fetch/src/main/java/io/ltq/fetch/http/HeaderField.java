@@ -1,8 +1,8 @@
 package io.ltq.fetch.http;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.RdfSyntax;
 import java.util.List;
 

@@ -1,9 +1,8 @@
 package io.ltq.fetch.http;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +11,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Settings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,24 +1,22 @@
 package io.ltq.fetch.http;
+
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
-import io.netty.handler.codec.http2.Http2FrameTypes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2FrameListener;
 import io.netty.handler.codec.http2.Http2FrameReader;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** Decodes a server's frames with Netty's frame reader and HPACK decoder and passes them to the connection. */
 final class Http2Reader extends ByteToMessageDecoder {
@@ -44,7 +42,7 @@ final class Http2Reader extends ByteToMessageDecoder {
             connection.prefetchStreams(answeredStreamIds);
             frameReader.readFrame(context, frames, listener);
         } catch (Http2Exception e) {
-input.skipBytes(input.readableBytes());
+            input.skipBytes(input.readableBytes());
             connection.closeConnection(Failure.INTERRUPTED);
         }
     }
@@ -68,7 +66,11 @@ input.skipBytes(input.readableBytes());
         while (start + FRAME_HEADER_LENGTH <= input.writerIndex()) {
             int payloadLength = input.getUnsignedMedium(start);
             if (payloadLength > DEFAULT_MAX_FRAME_SIZE) {
-                throw Http2Exception.connectionError(Http2Error.FRAME_SIZE_ERROR, "Frame length %d exceeds %d", payloadLength, DEFAULT_MAX_FRAME_SIZE);
+                throw Http2Exception.connectionError(
+                        Http2Error.FRAME_SIZE_ERROR,
+                        "Frame length %d exceeds %d",
+                        payloadLength,
+                        DEFAULT_MAX_FRAME_SIZE);
             }
             int end = start + FRAME_HEADER_LENGTH + payloadLength;
             if (end > input.writerIndex()) {

@@ -1,8 +1,8 @@
 package io.ltq.fetch.http;
-import java.util.Objects;
 
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,5 +83,4 @@ public final class ResponseHead {
         }
         return (int) number;
     }
-
 }

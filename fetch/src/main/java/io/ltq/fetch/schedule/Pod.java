@@ -1,14 +1,14 @@
 package io.ltq.fetch.schedule;
-import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.fetch.pod.DocumentUrl;
-import java.util.HashMap;
-import java.util.Map;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.RunningClock;
+import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.pod.DocumentUrl;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,8 @@ final class Pod {
                 && limiter.isUnused(nowNanos);
     }
 
-    @Nullable PodRequest findFirstRequest(DocumentUrl url) {
+    @Nullable
+    PodRequest findFirstRequest(DocumentUrl url) {
         return requestsByUrl == null ? null : requestsByUrl.get(url.text());
     }
 
@@ -102,7 +103,8 @@ final class Pod {
     }
 
     /** Removes {@code request} if it was added, and returns the first of the other open requests for its URL. */
-    @Nullable PodRequest removeRequest(PodRequest request) {
+    @Nullable
+    PodRequest removeRequest(PodRequest request) {
         if (requestsByUrl == null) {
             return null;
         }

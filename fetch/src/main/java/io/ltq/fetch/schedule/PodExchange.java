@@ -1,8 +1,8 @@
 package io.ltq.fetch.schedule;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.PodResponse;

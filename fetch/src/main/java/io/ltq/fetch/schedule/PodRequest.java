@@ -1,9 +1,9 @@
 package io.ltq.fetch.schedule;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
@@ -87,7 +87,8 @@ final class PodRequest {
         if (firstWaiter != null) {
             Requester requester = firstWaiter.requester;
             // The identity hash code is in the object header, the one part of a listener that can be read from here.
-            prefetcher.consumeValue(requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
+            prefetcher.consumeValue(
+                    requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
         }
     }
 

@@ -1,5 +1,4 @@
 package io.ltq.fetch.schedule;
-import io.ltq.fetch.cache.UrlHistory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -11,6 +10,7 @@ import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.cache.ResponseInterpreter;
+import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.pod.PodLocation;
@@ -58,9 +58,9 @@ public final class PodScheduler {
         this.clock = clock;
         this.counters = counters;
         outcomes = new WaiterOutcomes(host, clock, counters);
-UrlHistory history = new UrlHistory(clock);
-coalescer = new RequestCoalescer(this, clock, cache, history);
-prefetcher = new WaiterPrefetcher(pods, history);
+        UrlHistory history = new UrlHistory(clock);
+        coalescer = new RequestCoalescer(this, clock, cache, history);
+        prefetcher = new WaiterPrefetcher(pods, history);
         stragglers = new StragglerMonitor(this, hedgeDelay);
     }
 
@@ -77,8 +77,8 @@ prefetcher = new WaiterPrefetcher(pods, history);
             outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0));
         } else if (credential == null) {
             admitWaiter(waiter, null);
-} else if (credential.bearerToken() != null) {
-admitWaiter(waiter, credential.bearerToken());
+        } else if (credential.bearerToken() != null) {
+            admitWaiter(waiter, credential.bearerToken());
         } else {
             submitWithToken(waiter, credential.tokenSource().getToken());
         }

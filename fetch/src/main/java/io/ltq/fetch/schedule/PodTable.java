@@ -1,8 +1,8 @@
 package io.ltq.fetch.schedule;
-import io.ltq.engine.rdf.Prefetcher;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;

@@ -13,8 +13,6 @@ import io.ltq.fetch.cache.UrlHistory.Visibility;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.schedule.PodRequest.State;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +45,12 @@ final class RequestCoalescer {
     @Nullable
     PodRequest attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
-        PodResponse storedAnonymous = pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS) ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS) : null;
-        PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope) ? cache.findResponse(waiter.url, waiter.scope) : null;
+        PodResponse storedAnonymous = pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS)
+                ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS)
+                : null;
+        PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope)
+                ? cache.findResponse(waiter.url, waiter.scope)
+                : null;
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
         }
@@ -66,7 +68,7 @@ final class RequestCoalescer {
             classifyAnonymousRequest(request, first);
         }
         request.addWaiter(waiter);
-pod.addRequest(request);
+        pod.addRequest(request);
         return request;
     }
 
@@ -111,7 +113,7 @@ pod.addRequest(request);
     /** Returns the first of the other open requests for the same URL. */
     private @Nullable PodRequest removeRequest(PodRequest request) {
         request.state = State.ENDED;
-return request.pod.removeRequest(request);
+        return request.pod.removeRequest(request);
     }
 
     private boolean canServe(PodResponse response, Waiter waiter) {

@@ -20,7 +20,8 @@ final class WaiterPrefetcher {
 
     void prefetchWaiters(List<Waiter> waiters) {
         for (Waiter waiter : waiters) {
-            prefetcher.consumeValue(waiter.url.text().length() + waiter.location.podKey().length());
+            prefetcher.consumeValue(
+                    waiter.url.text().length() + waiter.location.podKey().length());
         }
         for (Waiter waiter : waiters) {
             prefetcher.consumeValue(waiter.requester.context.fetchTimeoutMs() + waiter.scope.hashCode());

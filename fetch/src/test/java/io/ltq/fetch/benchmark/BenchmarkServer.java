@@ -19,8 +19,10 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.NetUtil;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.PriorityQueue;
@@ -28,8 +30,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
-import it.unimi.dsi.fastutil.HashCommon;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
 
 /**
  * The pods of {@link FetchBenchmark}: 64 loopback ports that answer every GET with 1 KB and the simulator's header
@@ -70,7 +70,7 @@ public final class BenchmarkServer {
     private static ChannelHandler createHttp2Handler() {
         Http2ConnectionHandler handler = new Http2ConnectionHandlerBuilder()
                 .server(true)
-.headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
+                .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
                 .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(100_000))
                 .frameListener(new Http2FrameAdapter())
                 .build();
@@ -87,7 +87,7 @@ public final class BenchmarkServer {
                     boolean endOfStream) {
                 RESPONSES.get().addResponse(context.channel(), () -> {
                     Http2Headers head = new DefaultHttp2Headers(false).status("200");
-addFields(request.path().toString(), head::add);
+                    addFields(request.path().toString(), head::add);
                     handler.encoder().writeHeaders(context, streamId, head, 0, false, context.newPromise());
                     handler.encoder().writeData(context, streamId, BODY.duplicate(), 0, true, context.newPromise());
                 });
@@ -102,8 +102,10 @@ addFields(request.path().toString(), head::add);
         fields.accept("content-type", "text/turtle");
         fields.accept("content-length", "1000");
         fields.accept("vary", "Accept,Authorization,Origin");
-        fields.accept("link", "<http://127.0.0.1" + path.substring(0, path.indexOf('/', 1))
-                + "/.well-known/solid>; rel=\"http://www.w3.org/ns/solid/terms#storageDescription\"");
+        fields.accept(
+                "link",
+                "<http://127.0.0.1" + path.substring(0, path.indexOf('/', 1))
+                        + "/.well-known/solid>; rel=\"http://www.w3.org/ns/solid/terms#storageDescription\"");
         fields.accept("etag", "\"1000-" + hash + '"');
         fields.accept("wac-allow", isPublic ? "user=\"read\",public=\"read\"" : "user=\"read\"");
         if (isPublic) {
@@ -115,11 +117,14 @@ addFields(request.path().toString(), head::add);
     private static final class Http1Handler extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
-String path = request.toString(0, 80, US_ASCII).split(" ", 3)[1];
+            String path = request.toString(0, 80, US_ASCII).split(" ", 3)[1];
             RESPONSES.get().addResponse(context.channel(), () -> {
                 StringBuilder head = new StringBuilder("HTTP/1.1 200 OK\r\n");
-addFields(path, (name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
-context.write(ByteBufUtil.writeAscii(context.alloc(), head.append("\r\n")));
+                addFields(
+                        path,
+                        (name, value) ->
+                                head.append(name).append(": ").append(value).append("\r\n"));
+                context.write(ByteBufUtil.writeAscii(context.alloc(), head.append("\r\n")));
                 context.write(BODY.duplicate());
             });
         }

@@ -8,7 +8,6 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
-import java.lang.management.MemoryType;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -24,6 +23,7 @@ import io.ltq.fetch.Transports;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +70,8 @@ public final class FetchBenchmark {
                 origins,
                 origins,
                 arguments[0].equals("h2") ? origins : List.of(),
-                true, 1);
+                true,
+                1);
         FetchConfig defaults = FetchConfig.DEFAULT;
         FetchConfig config = new FetchConfig(
                 defaults.cacheBytes(),
@@ -84,7 +85,8 @@ public final class FetchBenchmark {
                 new PodFetcher(config, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
 
             for (EventExecutor loop : group) {
-benchmark.loopThreadIds.add(loop.submit(() -> Thread.currentThread().getId()).get());
+                benchmark.loopThreadIds.add(
+                        loop.submit(() -> Thread.currentThread().getId()).get());
                 benchmark.startLoad(
                         loop,
                         benchmark.openSessions(fetcher, arguments[4].equals("dpop")),
@@ -139,7 +141,7 @@ benchmark.loopThreadIds.add(loop.submit(() -> Thread.currentThread().getId()).ge
                         }
                         session.flushRequests();
                     }
-polluter.polluteCaches();
+                    polluter.polluteCaches();
                 },
                 500,
                 periodMs,
@@ -151,7 +153,8 @@ polluter.polluteCaches();
         boolean isPublic = random.nextBoolean();
         int rank = (int) (Math.pow(random.nextDouble(), isPublic ? 10 : 1) * PODS_PER_VISIBILITY * VISITS_PER_POD);
         int pod = rank % PODS_PER_VISIBILITY;
-        return origins.get(pod % origins.size()) + (isPublic ? "/public" : "/private") + pod + "/posts/" + rank / PODS_PER_VISIBILITY;
+        return origins.get(pod % origins.size()) + (isPublic ? "/public" : "/private") + pod + "/posts/"
+                + rank / PODS_PER_VISIBILITY;
     }
 
     private void printMeasurement(PodFetcher fetcher) throws InterruptedException {
@@ -165,13 +168,19 @@ polluter.polluteCaches();
         System.gc();
         System.out.printf(
                 "%.0f documents/s, %d missed, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
-                + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
+                        + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
                 count / MEASURED_SECONDS,
                 missedCount.sum(),
                 fetcher.getConnectionCount(),
-                ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP)
-                    .mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum() / 1_000_000,
-                means[1] / 1000, means[5] / 1000, means[6], means[7],
+                ManagementFactory.getMemoryPoolMXBeans().stream()
+                                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                                .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+                                .sum()
+                        / 1_000_000,
+                means[1] / 1000,
+                means[5] / 1000,
+                means[6],
+                means[7],
                 means[2],
                 means[3],
                 means[4]);
@@ -180,16 +189,16 @@ polluter.polluteCaches();
     private long[] readTotals(PodFetcher fetcher) {
         long cpuNanos = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
                 - MILLISECONDS.toNanos(ManagementFactory.getCompilationMXBean().getTotalCompilationTime());
-ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         return new long[] {
             readCount.sum(),
             cpuNanos - polluter.getCpuNanos(),
             fetcher.getCount(FetchCounter.SOCKET_FLUSHES),
             fetcher.getCount(FetchCounter.REQUEST_BYTES),
             sendDelayMicros.sum(),
-loopThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() - polluter.getCpuNanos(),
-loopThreadIds.stream().mapToLong(threads::getThreadAllocatedBytes).sum() - polluter.getAllocatedBytes(),
-fetcher.getCount(FetchCounter.CACHE_HITS)
+            loopThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() - polluter.getCpuNanos(),
+            loopThreadIds.stream().mapToLong(threads::getThreadAllocatedBytes).sum() - polluter.getAllocatedBytes(),
+            fetcher.getCount(FetchCounter.CACHE_HITS)
         };
     }
 }
