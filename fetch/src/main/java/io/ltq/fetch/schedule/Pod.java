@@ -2,8 +2,8 @@ package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.fetch.RunningClock;
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.util.ArrayList;
 import java.util.HashMap;
