@@ -1,0 +1,55 @@
+# The pod owner's cost per document
+
+## Problem
+On four-core virtual machines the fetch module took about a quarter of a node's CPU, spread thinly over accessors and
+hash lookups. The aim was to halve its CPU time and retained memory. It is missed: the gains are about a tenth and an
+eighth.
+
+## Method
+`FetchBenchmark` was changed to resemble one node in 60: 8 origins, 33,000 pods, half of the visits public and skewed
+(26% cache hits), the simulator's header fields, and a `CachePolluter` whose own cost is subtracted. HTTP/2 at 91,000
+documents/s on four pinned cores; JDK 25, G1, 3 GB heap with huge pages; 5 s after 9 s of warm-up. Figures are per
+document, so they cannot be compared with those in [http-client.md](http-client.md).
+
+The other cores were busy and share the last-level cache. Runs of one version differ by up to 1.6 µs, and most versions
+ran only twice, so no single change's CPU gain is established. The memory figures repeat within 2%.
+
+## Changes that were kept
+Each row includes those above it.
+
+| Change | CPU, µs | Allocated bytes | Live heap, MB |
+| --- | --- | --- | --- |
+| Before | 13.2, 13.2 | 3,150 | 111 |
+| HPACK fills the response head directly; stored responses drop it | 12.1, 12.7 | 2,460 | 97 |
+| Open requests are indexed in their pod | 13.1 | 2,460 | 98 |
+| The history says which kind of response was stored | 12.9, 12.6 | 2,460 | 97 |
+| Prefetching for a batch of waiters | 12.6, 12.7 | 2,460 | 97 |
+| Prefetching for a batch of responses | 11.7, 12.2 | 2,460 | 97 |
+
+Alternating on a quieter machine: 11.1 and 10.4 µs before, 9.2 and 10.4 µs after. The second to fourth changes show no
+gain here. They remove or overlap cache misses that the profile on separate machines shows, where a miss costs about
+400 ns; they were not measured there singly.
+
+## What did not help
+Against 8.8, 9.2 and 10.4 µs for the last row on the quieter machine. Each later row includes the first.
+
+| Attempt | CPU, µs |
+| --- | --- |
+| An array as a loop's inbox, and one routing decision per waiter | 9.0-9.6 (four runs) |
+| Keeping idle pods for 10 s, so that they are not created and copied again | 9.0 |
+| Dropping idle pods after 1.5 s instead of 2 s | 8.7 |
+| `-XX:MaxTenuringThreshold=1` | 9.5 |
+
+`-XX:+UseCompactObjectHeaders` gave 8.35 and 10.64 µs and 6% less allocation, which deserves a test on a whole node.
+
+## Leads that were examined
+- **`RdfSyntax.findByContentType`** had 1.5-2.3% of a node in four profiles, for comparing eleven characters. Once it was
+  no longer called per response, the largest leaf in the decoder was the hash of a header field. Both read bytes that
+  were just copied into a new array, so the cost is probably a stall on those stores. The guess that AVX-512 masked
+  stores cause it found no support: `-XX:UseAVX=2` changed nothing in three runs.
+- **`TCP_CORK`** stays. Removing the cork transmits the batch, so that call carries the cost of the packets.
+- **HTTP/1.1** has no avoidable system call of weight. One loop's trace had 3,625 sends, 4,212 receives and 60 polls;
+  `epoll_ctl` and `setsockopt` were exact multiples of its 73 new connections. The socket write is 43% of the profile.
+- **`PodLocator.getShard`** (0.8% of a node) and opening sessions (under 0.2%) were left as they are.
+
+Of what remains, garbage collection is 17%, SHA-256 11%, and Netty's HPACK decoder and the response cache 5% each.
