@@ -39,8 +39,8 @@ final class AdmissionPolicy {
 
     private static final double HEAVY_USER_PRESSURE = 2.0 / 3;
 
-    /** Below this pressure a query stays on the node that received it. */
-    private static final double BALANCING_PRESSURE = 0.25;
+    /** Pressure below this is no reason to move a query to another node. */
+    static final double BALANCING_PRESSURE = 0.25;
 
     /** A peer's report is slightly old and other nodes read it too, so it must show much less pressure than here. */
     private static final double PEER_PRESSURE_RATIO = 0.5;

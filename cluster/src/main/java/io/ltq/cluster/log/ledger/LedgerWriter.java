@@ -37,7 +37,7 @@ final class LedgerWriter {
     /** Long enough that a busy writer's next commit makes the confirming entry unnecessary. */
     private static final long CONFIRMATION_DELAY_MILLIS = 100;
     /** Under load, a record that is not urgent waits up to this many commit intervals to join another's commit. */
-    private static final int DEFERRED_INTERVAL_FACTOR = 3;
+    private static final int DEFERRED_INTERVAL_FACTOR = 2;
 
     private static final long RESCHEDULE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
