@@ -108,9 +108,10 @@ public final class AdmissionController implements AutoCloseable {
     /** Returns a peer that should run the next query, or null. It is a random one: all would pick the least loaded. */
     public @Nullable Member findLessLoadedPeer() {
         LoadReport load = getLoadReport();
-double pressureLimit = policy.getPeerPressureLimit();
+        double pressureLimit = policy.getPeerPressureLimit();
         List<Member> candidates = peerLoads.get().entrySet().stream()
-                .filter(entry -> entry.getValue().pressure() < pressureLimit || entry.getValue().hasMuchMoreIdleCpuThan(load))
+                .filter(entry -> entry.getValue().pressure() < pressureLimit
+                        || entry.getValue().hasMuchMoreIdleCpuThan(load))
                 .map(Map.Entry::getKey)
                 .toList();
         return candidates.isEmpty()

@@ -1,6 +1,7 @@
 package io.ltq.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class LoadReportTest {
@@ -10,6 +11,7 @@ class LoadReportTest {
         assertThat(new LoadReport(0.6f, 0.1f).hasMuchMoreIdleCpuThan(slowNode)).isTrue();
         assertThat(new LoadReport(0.85f, 0.1f).hasMuchMoreIdleCpuThan(slowNode)).isFalse();
         assertThat(LoadReport.NOT_READY.hasMuchMoreIdleCpuThan(slowNode)).isFalse();
-        assertThat(new LoadReport(0.1f, 0).hasMuchMoreIdleCpuThan(new LoadReport(0.5f, 0.1f))).isFalse();
+        assertThat(new LoadReport(0.1f, 0).hasMuchMoreIdleCpuThan(new LoadReport(0.5f, 0.1f)))
+                .isFalse();
     }
 }
