@@ -14,7 +14,7 @@ processes, where heaps are finite, clocks disagree and libraries have timeouts o
 | World | `healthy` with `live-edits`, so any partial answer is a defect | Failing pods would hide a lost document among their own |
 | Partitions | One network namespace per process on a bridge, inside a user namespace. nftables drops packets at the receiver | On loopback no rule can tell the senders apart. Separate addresses also exercise mutual TLS |
 | Clock jumps | libfaketime per process. The checker subtracts whole jumps from `fetchedAt` | A tolerance of an hour would turn off the freshness check |
-| Timeouts | Twice the defaults | The slowest pod leaves 0.5 s of the default fetch timeout, which a starved simulator uses up. One schedule of 14 steps also ran with the defaults; see below |
+| Timeouts | Twice the defaults | The slowest pod leaves 0.5 s of the default fetch timeout, which a starved simulator uses up. One schedule of 14 steps (seed 7, 403 queries) also passed with the defaults |
 
 Wrong guesses about the harness:
 
@@ -28,7 +28,7 @@ Wrong guesses about the harness:
 
 ## What the cases found
 
-All runs shared their cores with other work, at a load average of 35 to 160 on 24 cores. Nodes had 768 MiB of heap.
+The runs that found these shared their cores with other work, at a load average of 35 to 160 on 24 cores. Nodes had 768 MiB of heap.
 
 | Case | Finding | Fix |
 | --- | --- | --- |
@@ -45,8 +45,23 @@ All runs shared their cores with other work, at a load average of 35 to 160 on 2
 The crash, pause, restart, disk, partition, isolation, hub, hot pod and straggler cases found no wrong answer, no
 changed row, no leak and no excess request.
 
+## Measurements
+
+One run each. Three nodes without the optimizing compiler shared 8 cores with the pods and clients, while other tests
+ran on the remaining cores. The latency of `busy` is in [admission.md](admission.md).
+
+| Question | Result |
+| --- | --- |
+| CPU per document of homepages that follow the hub, against those of random viewers, in alternating batches of nine | 164/167, 149/144, 127/126, 111/122 and 122/124 µs: from 9% less to 3% more. The first pair, on cold JVMs, was 227/162. Viewers differ between batches, and the noise exceeds any cost of the hub |
+| Small homepages at 4/s beside fifty hub queries with a budget of 4,000 documents, 2 GiB heaps | Median end 3.2 s against 2.7 s without them; 4 of 67 got `busy` |
+| `private-celebrity` at 120 queries/s | 8.0 requests/s, at most 10 in a second; 240 requests for 220 users. Queries ended after 0.18 s at the median, 2.1 s at p90 and 5.7 s at most, with a deadline of 10 s |
+| Duration of the tests | All 48: 9 min 49 s with the build, on 24 shared cores. `ResumeTest`: 31 s on 2 cores |
+
 ## Open
 
+- A burst of hub queries makes ordinary queries get `busy`: 6% above, and 7%, 43% and 11% in three runs of
+  `LinkExplosionTest`, against a bound of 0.1%. Which admission limit refuses them was not determined.
+- The hub cases use a budget of 4,000 documents, not the default 50,000.
 - The peer caches (up to 64 MiB and an eighth of the heap) and bodies being decompressed or parsed lie outside those
   budgets. A load that fills every one of them at once has not been tested.
 - A coordinator's full disk is not tested, nor a node that reaches its peers but no pod.
