@@ -30,6 +30,7 @@ public final class ReachabilityClosure {
 
     private final Reachability reachability;
     private final DocumentGraphs documents;
+    private final Set<@Nullable String> seedUrls = new HashSet<>();
     private final Set<String> reachedUrls = new LinkedHashSet<>();
     private final Queue<String> pendingUrls = new ArrayDeque<>();
     private final Set<Position> visitedPositions = new HashSet<>();
@@ -47,6 +48,7 @@ public final class ReachabilityClosure {
         QueryPatterns patterns = new QueryPatterns(query);
         List<Node> seedTerms = seeds.stream().map(NodeFactory::createURI).toList();
         for (Node seed : seedTerms) {
+            closure.seedUrls.add(getDocumentUrl(seed));
             closure.addUrl(getDocumentUrl(seed));
             closure.addPosition(new Position(seed, closure.buildAutomaton(query, patterns, seed), null));
         }
@@ -84,7 +86,7 @@ public final class ReachabilityClosure {
     }
 
     private void takeSteps(Node term, List<PathState.Step> steps, @Nullable String url) {
-        if (url == null || !reachedUrls.contains(url)) {
+        if (url == null || !isInScope(url)) {
             return;
         }
         for (PathState.Step step : steps) {
@@ -103,10 +105,15 @@ public final class ReachabilityClosure {
 
     private void addLink(Node term) {
         String url = getDocumentUrl(term);
-        List<String> prefixes = reachability.within();
-        if (url != null && (prefixes == null || prefixes.stream().anyMatch(url::startsWith))) {
+        if (url != null && isInScope(url)) {
             addUrl(url);
         }
+    }
+
+    /** The target of a redirect stands for the redirecting URL, and is not thereby in scope under its own. */
+    private boolean isInScope(String url) {
+        List<String> prefixes = reachability.within();
+        return prefixes == null || seedUrls.contains(url) || prefixes.stream().anyMatch(url::startsWith);
     }
 
     private void addUrl(@Nullable String firstUrl) {

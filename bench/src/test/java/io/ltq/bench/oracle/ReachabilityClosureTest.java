@@ -65,6 +65,18 @@ class ReachabilityClosureTest {
         assertThat(computeNames("ASK {}", narrowed)).containsExactlyInAnyOrder("a", "old", "new", "vocabulary");
     }
 
+    @Test
+    void doesNotStepIntoRedirectTargetByLinkOutsideScope() {
+        DocumentGraphs documents = TestDocuments.parseDocuments(
+                Map.of("a", "<#me> :p <old> . <old> :q <new#it> .", "new", "<#it> :r <other> ."));
+        documents.addRedirect(BASE + "old", BASE + "new");
+        Reachability narrowed = new Reachability(Rule.PATH, ":p/:q/:r", List.of(BASE + "o"));
+
+        assertThat(ReachabilityClosure.computeUrls(
+                        TestDocuments.parseQuery("ASK {}"), List.of(BASE + "a#me"), narrowed, documents))
+                .containsExactlyInAnyOrder(BASE + "a", BASE + "old", BASE + "new");
+    }
+
     private static List<String> computeNames(String sparql, Reachability reachability) {
         DocumentGraphs documents = TestDocuments.parseDocuments(WEB);
         documents.addRedirect(BASE + "old", BASE + "new");
