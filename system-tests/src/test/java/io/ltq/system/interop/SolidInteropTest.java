@@ -275,7 +275,7 @@ class SolidInteropTest {
     }
 
     @Test
-    void comunicaSelectsRowsInFinalOrder() throws IOException {
+    void comunicaDetectsEndpointAndSelectsRows() throws IOException {
         String results = Commands.runCommand(
                 "node",
                 "--no-warnings",
@@ -283,7 +283,7 @@ class SolidInteropTest {
                 SolidServer.TOOLS_DIRECTORY
                         .resolve("comunica/node_modules/@comunica/query-sparql/bin/query.js")
                         .toString(),
-                "sparql@" + getSparqlUrl(),
+                getSparqlUrl(),
                 "--outputType=application/sparql-results+json",
                 "--query=" + network.formatHomepageQuery("alice"));
         assertThat(parseValues(results)).isEqualTo(ANONYMOUS_HOMEPAGE_OF_ALICE);
