@@ -40,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
+import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,8 +113,9 @@ final class Node implements AutoCloseable {
                 "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
         CompletableFuture<Void> joined = membership.joinCluster(podFetcher::stopUnauthorizedSends);
         CompletableFuture<Void> warmedUp = warmUpEngine(engine, parsers);
-        logStore = resources.addResource(
-                BookKeeperLogStore.start(config.log(), resources.addResource(coordinators.createCurator())));
+        CuratorFramework curator = resources.addResource(coordinators.createCurator());
+        awaitConnection(curator);
+        logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
         readiness = new Readiness(membership, logStore::isReady);
         admission = resources.addResource(createAdmission(group, options.targetUtilization, engine, fetcher));
 
@@ -137,6 +139,16 @@ final class Node implements AutoCloseable {
                 "Serving the API: node_id={} url={}",
                 config.self().nodeId(),
                 config.self().url());
+    }
+
+    /** After a power loss all processes start at once, and the coordinators may need longer than a node. */
+    private static void awaitConnection(CuratorFramework curator) throws IOException {
+        try {
+            curator.blockUntilConnected();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while waiting for the coordinators", exception);
+        }
     }
 
     /** Blocks until the node has joined the cluster and serves its API. */

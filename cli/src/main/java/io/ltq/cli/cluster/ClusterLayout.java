@@ -31,7 +31,7 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
     /** Finds unused ports below the range from which the kernel assigns outgoing connections. */
     public static int findFreeBasePort(int nodeCount) {
         return new Random()
-                .ints(100, 20_000, 32_000)
+                .ints(100, 26_000, 32_000)
                 .filter(first ->
                         IntStream.range(first, first + countPorts(nodeCount)).allMatch(ClusterLayout::isPortFree))
                 .findFirst()
