@@ -140,10 +140,16 @@ class EmbeddedQueryCommandTest {
     }
 
     @Test
-    void quotesFormulasForSpreadsheet() {
-        assertThat(runQuery(formatSelectQuery(":cell"), "--format=spreadsheet")
+    void keepsFormulasInRawCsv() {
+        assertThat(runQuery(formatSelectQuery(":cell"), "--format=rawcsv")
                         .output()
                         .lines())
+                .containsExactlyInAnyOrder("value", "=1+1", " @SUM(A1)", "-1+1", "-5");
+    }
+
+    @Test
+    void quotesFormulasInCsv() {
+        assertThat(runQuery(formatSelectQuery(":cell"), "--format=csv").output().lines())
                 .containsExactlyInAnyOrder("value", "'=1+1", "' @SUM(A1)", "'-1+1", "-5");
     }
 

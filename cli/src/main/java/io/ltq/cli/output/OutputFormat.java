@@ -25,9 +25,10 @@ public enum OutputFormat {
     NDJSON,
     JSON,
     XML,
+    /** CSV in which no value from a pod is a spreadsheet formula. */
     CSV,
-    /** CSV in which no cell is a formula. It changes such values, which the standard format must not. */
-    SPREADSHEET,
+    /** CSV as the W3C specifies it, which leaves no way to mark a value as text. */
+    RAWCSV,
     TSV,
     TURTLE,
     NTRIPLES;
@@ -55,7 +56,7 @@ public enum OutputFormat {
                 ByteArrayOutputStream results = new ByteArrayOutputStream();
                 ResultWriter.writeResults(
                         accepted,
-                        this == SPREADSHEET ? rows.streamRows().map(OutputFormat::quoteFormulas) : rows.streamRows(),
+                        this == CSV ? rows.streamRows().map(OutputFormat::quoteFormulas) : rows.streamRows(),
                         language,
                         results);
                 output.print(Terminal.escapeForStandardOutput(results.toString(UTF_8)));
@@ -76,11 +77,11 @@ public enum OutputFormat {
         return switch (this) {
             case AUTO, JSON -> ResultSetLang.RS_JSON;
             case XML -> ResultSetLang.RS_XML;
-            case CSV, SPREADSHEET -> ResultSetLang.RS_CSV;
+            case CSV, RAWCSV -> ResultSetLang.RS_CSV;
             case TSV -> ResultSetLang.RS_TSV;
             default ->
                 throw new IllegalArgumentException(
-                        "for SELECT and ASK, --format must be table, ndjson, json, xml, csv, spreadsheet or tsv");
+                        "for SELECT and ASK, --format must be table, ndjson, json, xml, csv, rawcsv or tsv");
         };
     }
 

@@ -58,7 +58,7 @@ public final class QueryCommand implements Callable<Integer> {
             names = "--format",
             paramLabel = "FORMAT",
             description =
-                    "table, ndjson (the event stream), json, xml, csv, spreadsheet (csv without formulas), tsv, turtle or ntriples (default: table on a terminal, else json or turtle).")
+                    "table, ndjson (the event stream), json, xml, csv (escapes spreadsheet formulas), rawcsv, tsv, turtle or ntriples (default: table on a terminal, else json or turtle).")
     private OutputFormat format = OutputFormat.AUTO;
 
     @Option(names = "--manifest", paramLabel = "FILE", description = "Write the manifest to this JSON file.")
