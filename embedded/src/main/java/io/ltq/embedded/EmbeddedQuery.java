@@ -55,15 +55,7 @@ public final class EmbeddedQuery implements QueryStream {
         }
         List<ManifestEntry> documents = new ArrayList<>();
         query.iterateManifest().forEachRemaining(documents::add);
-        QueryEvent.Accepted accepted = query.getAccepted();
-        return new Manifest(
-                accepted.id(),
-                end.status(),
-                end.rowCount(),
-                query.getRequest().query(),
-                accepted.seeds(),
-                accepted.reachability(),
-                documents);
+        return query.createManifest(end, documents);
     }
 
     /** Describes the compiled rule and the plan and, after the end, the probe orders and where time went. */

@@ -42,11 +42,6 @@ public record LoadPlan(
         }
     }
 
-    /** Returns the reference mix without a warm-up and with every answer recorded, as a correctness test needs it. */
-    public static LoadPlan ofFullSample(double rate, Duration duration, long seed) {
-        return new LoadPlan(rate, Duration.ZERO, duration, Integer.MAX_VALUE, seed, null, CredentialType.BEARER);
-    }
-
     TimeRange getMeasuredRange(long startEpochMillis) {
         long measuredStart = startEpochMillis + warmup.toMillis();
         return new TimeRange(measuredStart, measuredStart + duration.toMillis());

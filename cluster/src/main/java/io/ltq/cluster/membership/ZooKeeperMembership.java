@@ -3,16 +3,13 @@ package io.ltq.cluster.membership;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.membership.view.ClusterView;
-import io.ltq.cluster.membership.view.MemberState;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -99,15 +96,6 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
 
     public VersionedPolicy getVersionedPolicy() {
         return policy;
-    }
-
-    /** Returns the members in the order in which they joined. */
-    public Map<Member, MemberState> getMemberStates() {
-        Map<Member, MemberState> states = new LinkedHashMap<>();
-        for (Registration registration : authority.getTable().getView().listRegistrations()) {
-            states.put(registration.member(), registration.state());
-        }
-        return states;
     }
 
     public MembershipStatistics getStatistics() {

@@ -1,9 +1,11 @@
 package io.ltq.engine.execution;
 
+import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,19 @@ public interface QueryHandle {
 
     /** Decodes the manifest lazily. Requires the {@code End} event. */
     Iterator<ManifestEntry> iterateManifest();
+
+    /** Returns the manifest for this query's {@code end} event, with {@code documents} as its entries. */
+    default Manifest createManifest(QueryEvent.End end, List<ManifestEntry> documents) {
+        QueryEvent.Accepted accepted = getAccepted();
+        return new Manifest(
+                accepted.id(),
+                end.status(),
+                end.rowCount(),
+                getRequest().query(),
+                accepted.seeds(),
+                accepted.reachability(),
+                documents);
+    }
 
     /** Describes the compiled rule and the plan and, after the end, the probe orders and where time went. */
     String getExplanation();

@@ -20,18 +20,10 @@ final class AnswerAssertions {
     private AnswerAssertions() {}
 
     static void assertVerified(QueryHandle query, SimulatedWeb web) {
-        QueryEvent.Accepted accepted = query.getAccepted();
         QueryEvent.End end = Simulation.getEnd(query);
         List<ManifestEntry> entries = new ArrayList<>();
         query.iterateManifest().forEachRemaining(entries::add);
-        Manifest manifest = new Manifest(
-                accepted.id(),
-                end.status(),
-                end.rowCount(),
-                query.getRequest().query(),
-                accepted.seeds(),
-                accepted.reachability(),
-                entries);
+        Manifest manifest = query.createManifest(end, entries);
         List<QueryEvent> events = new ArrayList<>(Simulation.listRows(query));
         events.add(end);
         DocumentSource servedBodies = entry -> Stream.of(web.getServedVersion(entry))

@@ -86,16 +86,7 @@ public final class QueryViews {
     }
 
     static ResponsePump.Source createManifestSource(QueryHandle query, Predicate<ManifestEntry> filter) {
-        QueryEvent.End end = requireEnd(query);
-        QueryEvent.Accepted accepted = query.getAccepted();
-        Manifest envelope = new Manifest(
-                accepted.id(),
-                end.status(),
-                end.rowCount(),
-                query.getRequest().query(),
-                accepted.seeds(),
-                accepted.reachability(),
-                List.of());
+        Manifest envelope = query.createManifest(requireEnd(query), List.of());
         return new JsonArraySource<>(envelope, query.iterateManifest(), filter);
     }
 
