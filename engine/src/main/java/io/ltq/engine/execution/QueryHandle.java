@@ -71,6 +71,9 @@ public interface QueryHandle {
     /** Estimates the heap that this query holds. After the end that is little more than its encoded results. */
     long getRetainedBytes();
 
+    /** Returns the time for which the query has run on its thread in this process. */
+    long getCpuNanos();
+
     /** Ends a running query as partial. */
     void cancelQuery();
 

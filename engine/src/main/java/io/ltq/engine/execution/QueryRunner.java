@@ -160,6 +160,7 @@ final class QueryRunner implements QueryState.Control {
         ExecutionSnapshot snapshot = running.takeSnapshot();
         state.publishSnapshot(snapshot);
         account.recordSlice(timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes());
+        state.publishCpuNanos(account.getCpuNanos());
         if (running.isFinished()) {
             commitEnding(running.buildEnding(services.getTimeSource().getEpochMillis()));
             return false;

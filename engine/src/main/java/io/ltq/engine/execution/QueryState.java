@@ -43,6 +43,7 @@ final class QueryState implements QueryHandle {
     private volatile long startedAtMillis;
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
+    private volatile long cpuNanos;
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
@@ -82,6 +83,10 @@ final class QueryState implements QueryHandle {
     void publishPreview(QueryEvent.Preview newPreview) {
         preview = newPreview;
         notifyListeners();
+    }
+
+    void publishCpuNanos(long newCpuNanos) {
+        cpuNanos = newCpuNanos;
     }
 
     void publishSnapshot(ExecutionSnapshot newSnapshot) {
@@ -180,6 +185,11 @@ final class QueryState implements QueryHandle {
     public String getExplanation() {
         QueryEnding current = ending;
         return header.planDescription() + (current == null ? "" : current.executionDescription());
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return cpuNanos;
     }
 
     @Override

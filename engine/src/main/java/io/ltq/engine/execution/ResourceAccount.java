@@ -31,6 +31,10 @@ final class ResourceAccount {
         statistics.runningQueryCount.incrementAndGet();
     }
 
+    long getCpuNanos() {
+        return cpuNanos;
+    }
+
     void recordSlice(long sliceNanos, ExecutionSnapshot newSnapshot, long newRetainedBytes) {
         long chargedNanos = Math.min(sliceNanos, MAX_SLICE_CHARGE_NANOS);
         cpuNanos += chargedNanos;

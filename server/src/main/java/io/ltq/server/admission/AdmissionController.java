@@ -198,5 +198,6 @@ public final class AdmissionController implements AutoCloseable {
             settledCount += count.getKey() == Outcome.SKIPPED ? 0 : count.getValue();
         }
         policy.recordProgress(ticket, settledCount, progress.documentsPending());
+        policy.recordCpuTime(ticket, query.getCpuNanos());
     }
 }

@@ -34,6 +34,12 @@ final class AdmissionPolicy {
     /** The fixed cost of compiling, logging and streaming a query, in documents. */
     private static final int QUERY_OVERHEAD = 20;
 
+    /** A query's CPU time beyond this per document is computation. Traversal stays below it even on a cold JVM. */
+    private static final double MAX_TRAVERSAL_NANOS_PER_DOCUMENT = 1e6;
+
+    /** Converts computation to documents, at the initial capacity estimate; see journal/independent-check.md. */
+    private static final double COMPUTATION_NANOS_PER_DOCUMENT = 50e3;
+
     /** A user with more than this share of the running work is refused from {@link #HEAVY_USER_PRESSURE} on. */
     private static final double HEAVY_USER_SHARE = 0.25;
 
@@ -56,6 +62,8 @@ final class AdmissionPolicy {
         private final double expectedDocumentCount;
         private final double admittedAtSeconds;
         private int settledDocumentCount;
+        private int knownDocumentCount;
+        private double computation;
         private double charge;
 
         private Ticket(UserLoad user, QueryTemplate template, int maxDocuments, double admittedAtSeconds) {
@@ -67,9 +75,9 @@ final class AdmissionPolicy {
             expectedDocumentCount = template.getExpectedDocumentCount();
         }
 
-        private double predictWork(int knownDocumentCount) {
+        private double predictWork() {
             double expected = provisional ? template.getExpectedDocumentCount() : expectedDocumentCount;
-            return QUERY_OVERHEAD + Math.min(maxDocuments, Math.max(knownDocumentCount, expected));
+            return QUERY_OVERHEAD + Math.min(maxDocuments, Math.max(knownDocumentCount, expected)) + Math.max(computation, template.getExpectedComputation());
         }
     }
 
@@ -133,7 +141,7 @@ final class AdmissionPolicy {
                 new Ticket(users.computeIfAbsent(user, UserLoad::new), template, maxDocuments, unsaturatedSeconds);
         template.recordStartedQuery();
         ticket.user.queryCount++;
-        setCharge(ticket, ticket.predictWork(0));
+        setCharge(ticket, ticket.predictWork());
         workSinceSample += QUERY_OVERHEAD;
         return ticket;
     }
@@ -141,15 +149,24 @@ final class AdmissionPolicy {
     synchronized void recordProgress(Ticket ticket, int settledDocumentCount, int pendingDocumentCount) {
         workSinceSample += settledDocumentCount - ticket.settledDocumentCount;
         ticket.settledDocumentCount = settledDocumentCount;
-        int knownDocumentCount = settledDocumentCount + pendingDocumentCount;
-        ticket.template.recordRunningQuery(knownDocumentCount, unsaturatedSeconds - ticket.admittedAtSeconds);
-        setCharge(ticket, ticket.predictWork(knownDocumentCount));
+        ticket.knownDocumentCount = settledDocumentCount + pendingDocumentCount;
+        ticket.template.recordRunningQuery(ticket.knownDocumentCount, unsaturatedSeconds - ticket.admittedAtSeconds);
+        setCharge(ticket, ticket.predictWork());
+    }
+
+    /** Charges the part of {@code cpuNanos}, the query's total so far, that its documents do not explain. */
+    synchronized void recordCpuTime(Ticket ticket, long cpuNanos) {
+        double traversalNanos = MAX_TRAVERSAL_NANOS_PER_DOCUMENT * (QUERY_OVERHEAD + ticket.knownDocumentCount);
+        double increase = Math.max(0, (cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT - ticket.computation);
+        ticket.computation += increase;
+        workSinceSample += increase;
+        setCharge(ticket, ticket.predictWork());
     }
 
     /** Ends the use of {@code ticket}; {@code truncated} is true for a query that stopped early. */
     synchronized void releaseTicket(Ticket ticket, boolean truncated) {
-        ticket.template.recordStoppedQuery(ticket.settledDocumentCount, truncated);
-        setCharge(ticket, QUERY_OVERHEAD + ticket.settledDocumentCount);
+        ticket.template.recordStoppedQuery(ticket.settledDocumentCount, ticket.computation, truncated);
+        setCharge(ticket, QUERY_OVERHEAD + ticket.settledDocumentCount + ticket.computation);
         runningCharge -= ticket.charge;
         ticket.user.charge -= ticket.charge;
         if (--ticket.user.queryCount == 0) {

@@ -23,6 +23,7 @@ final class QueryTemplate {
     private static final int AVERAGED_QUERY_COUNT = 16;
 
     private double expectedDocumentCount = INITIAL_DOCUMENT_COUNT;
+    private double expectedComputation;
     private int endedQueryCount;
     private int runningQueryCount;
     private boolean sizeObserved;
@@ -55,6 +56,11 @@ final class QueryTemplate {
         return expectedDocumentCount;
     }
 
+    /** Returns the mean CPU time that the instances' documents did not explain, in documents. */
+    double getExpectedComputation() {
+        return expectedComputation;
+    }
+
     /** Returns whether no instance has ended yet, so that the expectation is only a size class. */
     boolean isProvisional() {
         return endedQueryCount == 0;
@@ -77,8 +83,8 @@ final class QueryTemplate {
         }
     }
 
-    /** The {@code documentCount} of a query that was {@code truncated} is only a lower bound. */
-    void recordStoppedQuery(int documentCount, boolean truncated) {
+    /** The figures of a query that was {@code truncated} are only lower bounds. */
+    void recordStoppedQuery(int documentCount, double computation, boolean truncated) {
         runningQueryCount--;
         if (truncated && documentCount < expectedDocumentCount) {
             return;
@@ -86,5 +92,8 @@ final class QueryTemplate {
         sizeObserved = true;
         endedQueryCount = Math.min(endedQueryCount + 1, AVERAGED_QUERY_COUNT);
         expectedDocumentCount += (documentCount - expectedDocumentCount) / endedQueryCount;
+        if (!truncated || computation > expectedComputation) {
+            expectedComputation += (computation - expectedComputation) / endedQueryCount;
+        }
     }
 }

@@ -101,11 +101,26 @@ class AdmissionPolicyTest {
                 .isEqualTo(expectedAllAdmitted);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1000, 1000", "250, 10, 25"})
+    void limitsABurstOfSmallQueriesByTheirCpuTime(long cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
+        AdmissionPolicy.Ticket ticket = policy.admitQuery("first", 0, QueryRequest.DEFAULT_MAX_DOCUMENTS);
+        policy.recordProgress(ticket, 8, 0);
+        policy.recordCpuTime(ticket, cpuMillis * 1_000_000);
+        policy.releaseTicket(ticket, false);
+
+        long admittedCount = IntStream.range(0, 1000)
+                .filter(index -> policy.tryAdmitQuery("later-" + index, 0, 8) != null)
+                .count();
+
+        assertThat(admittedCount).isBetween(minAdmittedCount, maxAdmittedCount);
+    }
+
     @Test
     void doesNotLowerAnEstimateForATruncatedQuery() {
         QueryTemplate template = new QueryTemplate();
-        template.recordStoppedQuery(9_000, false);
-        template.recordStoppedQuery(100, true);
+        template.recordStoppedQuery(9_000, 0, false);
+        template.recordStoppedQuery(100, 0, true);
         assertThat(template.getExpectedDocumentCount()).isEqualTo(9_000);
     }
 
