@@ -77,7 +77,9 @@ final class AdmissionPolicy {
 
         private double predictWork() {
             double expected = provisional ? template.getExpectedDocumentCount() : expectedDocumentCount;
-            return QUERY_OVERHEAD + Math.min(maxDocuments, Math.max(knownDocumentCount, expected)) + Math.max(computation, template.getExpectedComputation());
+            return QUERY_OVERHEAD
+                    + Math.min(maxDocuments, Math.max(knownDocumentCount, expected))
+                    + Math.max(computation, template.getExpectedComputation());
         }
     }
 
@@ -157,7 +159,8 @@ final class AdmissionPolicy {
     /** Charges the part of {@code cpuNanos}, the query's total so far, that its documents do not explain. */
     synchronized void recordCpuTime(Ticket ticket, long cpuNanos) {
         double traversalNanos = MAX_TRAVERSAL_NANOS_PER_DOCUMENT * (QUERY_OVERHEAD + ticket.knownDocumentCount);
-        double increase = Math.max(0, (cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT - ticket.computation);
+        double increase =
+                Math.max(0, (cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT - ticket.computation);
         ticket.computation += increase;
         workSinceSample += increase;
         setCharge(ticket, ticket.predictWork());
