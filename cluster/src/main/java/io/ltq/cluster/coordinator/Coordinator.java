@@ -105,8 +105,8 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /**
-     * ZooKeeper syncs its transaction log but not its first snapshot, and it refuses to load a log without a valid
-     * snapshot. A power loss would leave a young ensemble unable to start. See journal/power-loss.md.
+     * ZooKeeper syncs neither its directories nor the first snapshot of a standalone server, and it refuses to load a
+     * log without a valid snapshot. See journal/power-loss.md.
      */
     private void syncDatabase() {
         try (Stream<Path> paths = Files.walk(config.dataDirectory().resolve(DATABASE_DIRECTORY))) {

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -41,6 +42,16 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
         return new QuorumPeer() {
+            @Override
+            public void setTxnFactory(FileTxnSnapLog defaultLog) {
+                try {
+                    defaultLog.close();
+                    super.setTxnFactory(new SyncingSnapshotLog(config.dataDirectory()));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
             @Override
             public synchronized void start() {
                 super.start();
