@@ -1,8 +1,6 @@
 package io.ltq.server;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import io.ltq.cluster.LoopbackPorts;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -19,16 +17,8 @@ final class TestPorts {
     static int reserveRange() {
         return IntStream.generate(() -> 17_200 + RANGE_SIZE * (NEXT_RANGE.getAndIncrement() % RANGE_COUNT))
                 .limit(RANGE_COUNT)
-                .filter(first -> IntStream.range(first, first + RANGE_SIZE).allMatch(TestPorts::isFree))
+                .filter(first -> LoopbackPorts.isRangeFree(first, RANGE_SIZE))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException inUse) {
-            return false;
-        }
     }
 }

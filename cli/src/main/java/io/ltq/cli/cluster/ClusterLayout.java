@@ -1,9 +1,7 @@
 package io.ltq.cli.cluster;
 
+import io.ltq.cluster.LoopbackPorts;
 import io.ltq.cluster.coordinator.CoordinatorAddress;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -32,8 +30,7 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
     public static int findFreeBasePort(int nodeCount) {
         return new Random()
                 .ints(100, 26_000, 32_000)
-                .filter(first ->
-                        IntStream.range(first, first + countPorts(nodeCount)).allMatch(ClusterLayout::isPortFree))
+                .filter(first -> LoopbackPorts.isRangeFree(first, countPorts(nodeCount)))
                 .findFirst()
                 .orElseThrow(() ->
                         new IllegalStateException("found no " + countPorts(nodeCount) + " consecutive free ports"));
@@ -54,7 +51,7 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
         for (int port = basePort;
                 port < getNodePort(nodeCount) + CoordinatorAddress.PORT_COUNT * coordinatorCount;
                 port++) {
-            if (!isPortFree(port)) {
+            if (!LoopbackPorts.isPortFree(port)) {
                 throw new IllegalStateException("port " + port + " is in use; choose another --base-port");
             }
         }
@@ -62,13 +59,5 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
 
     private static int countPorts(int nodeCount) {
         return PORTS_PER_NODE * nodeCount + COORDINATOR_PORT_COUNT;
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -3,9 +3,8 @@ package io.ltq.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.LoopbackPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -72,17 +71,9 @@ public final class LocalEnsemble implements AutoCloseable {
     public static int findFreePortRange(int portCount) {
         while (true) {
             int basePort = ThreadLocalRandom.current().nextInt(15_500, 16_000 - portCount);
-            if (IntStream.range(basePort, basePort + portCount).allMatch(LocalEnsemble::isPortFree)) {
+            if (LoopbackPorts.isRangeFree(basePort, portCount)) {
                 return basePort;
             }
-        }
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.LoopbackPorts;
 import io.ltq.cluster.coordinator.Coordinator;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.coordinator.CoordinatorConfig;
@@ -14,8 +15,6 @@ import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.engine.spi.TimeSource;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -126,18 +125,9 @@ final class LogCluster implements AutoCloseable {
                         .ints(2000, 2124)
                         .map(index -> index * 8)
                         .filter(first -> !firstPorts.containsValue(first)
-                                && IntStream.range(first, first + LogStoreConfig.PORT_COUNT)
-                                        .allMatch(LogCluster::isPortFree))
+                                && LoopbackPorts.isRangeFree(first, LogStoreConfig.PORT_COUNT))
                         .findFirst()
                         .orElseThrow());
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 
     BookKeeperLogStore getNode(String nodeId) {
