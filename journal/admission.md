@@ -17,6 +17,7 @@ on other nodes. A threshold on measured CPU therefore accepts a whole burst. A l
   needs no cost constant, and its fixed point is the target utilization.
 - Utilization is the largest of process CPU without JIT compilation, machine CPU up to twice that, the share of probe
   tasks that wait for an event loop (for nodes that share cores), and the peers' mean (for the owners' work).
+- CPU time that a query's documents do not explain is charged too; see [independent-check.md](independent-check.md).
 - Event loop lag and the memory of running queries are separate limits.
 
 ## Options tried

@@ -69,6 +69,20 @@ class QueryRoutingTest {
     }
 
     @Test
+    void formerExecutorServesTheManifestOfItsSuccessor() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        cluster.members.remove(executor.member());
+        peer.client().send("DELETE", stream.path(), "");
+
+        assertThat(executor.client()
+                        .get(stream.path() + "/manifest")
+                        .getJson()
+                        .path("status")
+                        .asText())
+                .isEqualTo("partial");
+    }
+
+    @Test
     void holdsAResumeUntilAnUnresponsiveExecutorIsRemoved() throws IOException {
         OpenStream stream = executor.client().startHeldQuery(null);
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

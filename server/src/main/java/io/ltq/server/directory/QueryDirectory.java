@@ -57,9 +57,18 @@ public final class QueryDirectory {
         if (local == null || local.query().isAbandoned()) {
             return fallback.apply(lookup);
         }
-        return isOwnedBy(local.query(), lookup.identity())
-                ? CompletableFuture.completedFuture(local)
-                : CompletableFuture.failedFuture(createNotFound());
+        if (!isOwnedBy(local.query(), lookup.identity())) {
+            return CompletableFuture.failedFuture(createNotFound());
+        }
+        if (local.query().getTerminalEvent() != null || !(lookup.intent() instanceof QueryIntent.Read)) {
+            return CompletableFuture.completedFuture(local);
+        }
+        // An executor learns of a takeover only at its next append. Until then it would call an ended query running.
+        return cluster.logStore()
+                .findWriter(lookup.queryId())
+                .thenCompose(writer -> isSameProcess(cluster.membership().getSelf(), writer)
+                        ? CompletableFuture.completedFuture(local)
+                        : fallback.apply(lookup));
     }
 
     private CompletableFuture<QueryLocation> enqueueLogSearch(Lookup lookup) {
