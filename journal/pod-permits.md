@@ -32,3 +32,25 @@ That clock is wrong for one thing: how old the evidence against a pod is. A clus
 documents of working pods as `pod_unavailable`. One way to get there reproduced on the simulated clock: requests sent
 before the pause time out after it and mark a pod that has long recovered. The mark now also expires in real time,
 counted from the send.
+
+## A violation over HTTP/1.1 on separate machines
+On six machines at 10 homepages a second over HTTP/1.1, 172 of 5.9 million requests exceeded the limit, with up to 15 in one
+second. The recorded ones fell into two moments, at all three simulators at once. No HTTP/2 run showed any, in over a
+billion requests. The nodes' logs of that run were lost, so the cause is inferred: packets waited in a machine's network
+tunnel for longer than the assumed 500 ms, and arrived after their connections had been reset and their permits reused.
+
+A request whose connection fails for lack of acknowledgements now keeps its permit for 4 s instead of 0.5 s. To test that, the
+same load ran while two nodes in turn had all their packets delayed, by 1.5 s and by 1.2 s, for up to 2 s. One run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Requests beyond the limit | 1,679 | 528 |
+| Most requests to a pod in one second | 19 | 18 |
+| Coverage, five manifests | 17% | 33% |
+
+So long delays do break the limit, and **the change does not restore it**. A delayed node also loses its lease, and its
+successor still waits only 500 ms for stray requests, which is the likely remaining cause. Closing that gap means a longer
+pause after every crash.
+
+The coverage is a second open problem: neither cluster had recovered 10 s after the last delay. Resetting thousands of
+connections at once and reopening them probably keeps the network congested.

@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -29,6 +30,9 @@ abstract class Connection {
      */
     private static final int RETRANSMISSION_TIMEOUT_MS = 300;
 
+    /** Unacknowledged packets may be waiting in a congested network's queue; see journal/pod-permits.md. */
+    private static final long CONGESTED_ARRIVAL_BOUND_NANOS = 8 * SendAuthority.ARRIVAL_BOUND_NANOS;
+
     private static final int ETIMEDOUT = 110;
 
     final PodHttpClient client;
@@ -42,6 +46,7 @@ abstract class Connection {
 
     private boolean writeBlocked;
     private boolean closed;
+    private boolean unacknowledged;
 
     Connection(OriginPool pool, Channel channel) {
         this.client = pool.client;
@@ -66,6 +71,11 @@ abstract class Connection {
 
     final boolean isClosed() {
         return closed;
+    }
+
+    /** Returns for how long a request that is given up now may still reach the pod. */
+    final long getArrivalBoundNanos() {
+        return unacknowledged ? CONGESTED_ARRIVAL_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS;
     }
 
     /** Returns whether the socket has not accepted all bytes of the last write. */
@@ -114,7 +124,7 @@ abstract class Connection {
                 "Connection to {} failed: {}",
                 pool.rules.origin(),
                 cause.getClass().getName());
-        boolean unacknowledged = cause instanceof Errors.NativeIoException error && error.expectedErr() == -ETIMEDOUT;
+        unacknowledged |= cause instanceof Errors.NativeIoException error && error.expectedErr() == -ETIMEDOUT;
         closeConnection(unacknowledged ? Failure.INTERRUPTED : null);
     }
 

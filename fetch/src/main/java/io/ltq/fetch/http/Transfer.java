@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +106,7 @@ final class Transfer implements Exchange.Handle {
 
     private void endWithoutBody() {
         ended = true;
-        boundArrival(SendAuthority.ARRIVAL_BOUND_NANOS);
+        boundArrival(connection.getArrivalBoundNanos());
         if (buffer != null) {
             buffer.releaseReservation();
             buffer = null;
