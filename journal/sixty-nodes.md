@@ -1,0 +1,57 @@
+# From the baseline to sixty nodes
+
+Current figures and the hardware are in [docs/performance.md](../docs/performance.md).
+
+## The baseline
+Commit 2bf3182, tagged `baseline`, is the first on which `ltq demo` and `ltq bench` ran end to end. On six machines, offered 40
+homepages a second, it served 28.4 at 62 µs of CPU per document and refused the rest. Its ratios to the floor, as median / p99, were
+1.62 / 5.80 for the first result, 2.14 / 4.21 for 90% of the rows, and 1.27 / 1.98 for the end.
+
+## Roofline
+400 homepages a second are 57,000 documents a second on each node: 70 µs each on four cores. The plan was to spend 25.
+
+| Work per document | Estimated floor, µs | Measured alone, µs | Share of a node's profile at 400 offered |
+| --- | --- | --- | --- |
+| Owner: 0.74 requests, HPACK, SHA-256 of 1.1 KB, permits, cache | 4 | 9-12 | 40% |
+| Peer hop: two copies, AES-GCM at both ends | 2 | 5 | 22% |
+| Executor: scanning 1.1 KB, interning, join probes, manifest | 5 | 9-10 | 17% |
+| Log: 75 bytes, three copies | 1 | 4-5 | 7% |
+| Sum | 12 | 27-32 | of 39 µs; the rest is event loops, the API and the collector |
+
+The profiled node passed some of its queries to others, so its executor share is below the mean.
+
+The wrong guess was that the process could use the machine. At 400 offered it got 1.9 of 4 cores. The tunnel's two processes took
+1.0, the host 0.3, and other kernel work about 0.2; 0.6 were idle. So the real budget was near 33 µs at full load, and less
+within the latency bounds. A second wrong guess was that microbenchmarks would add up: the executor took 7-9 µs alone and about 20 in
+place, where its tables are never in the processor's cache.
+
+## What was tried
+
+| Change | Evidence | Kept |
+| --- | --- | --- |
+| Fewer cache misses and handoffs | [executor-cost.md](executor-cost.md), [owner-cost.md](owner-cost.md), [peer-transport.md](peer-transport.md) | Yes |
+| Fewer packets | [origin-affinity.md](origin-affinity.md) | As an option |
+| G1 with a 50 ms pause target | It shrank the young generation to 400 MB and still paused 45-90 ms every second: 13% of the profile | No |
+| G1 without a target | About 130 ms every 10-20 s: 1.5% of the profile | Yes |
+| Other collectors, 14 nodes each in one run at 200 a second | Cores used: G1 1.70, ZGC 1.75, Parallel 1.55. ZGC's marking took 12% under overload; Parallel once paused 620 ms, longer than a lease | No |
+| Three event loops instead of four, in the same run | 1.56 cores | No: it also lowers admission's capacity. Worth another try |
+| Moving new queries off nodes that are short of CPU | At 200 a second, 19 of the 30 slowest queries ran on four machines. The p99 for 90% of rows fell from 2.42 to 2.04, in one run that also had shorter commit delays and other small changes. The least idle machine went from 8% to 14% idle | Yes |
+
+The tunnel charges mostly per wake-up: sending 2,000 small packets a second cost about as much as 2,000 of 55 KB. So
+compressing bodies, or filtering triples at the owner, was not built.
+
+## What limits the latency
+At 100 a second, with CPU to spare, 28 of 1,517 queries needed more than 1.55 times their floor for 90% of the rows. Most were large, and
+nearly all were late by about one second. That is the time for which a permit is held, so they probably collided with another query at a
+pod. Batching adds about 240 ms at the median even at 50 a second. Together those leave almost nothing for queueing.
+
+## Clocks
+`ltq verify` first reported freshness violations at 60 nodes, and unobtainable bodies in a `live-edits` run whose `fetchedAt` values all
+lay 100-111 ms after a full second. It allows 100 ms of skew by default; the clocks measured up to 246 ms apart. The same 60-node
+records show no freshness violation with the measured skew. Their unexplained timeouts remain.
+
+## At 600 nodes, on paper
+1. The peer mesh gives way first. 599 connections flushed every 20 ms are 30,000 packets a second per node, with two documents each.
+   It needs relays, or executors and owners in separate groups.
+2. Lease renewals reach 4,800 coordinator writes a second, and many simultaneous joins approach the 1 MB limit of the view's znode.
+3. Every query touches every node, so each crash pauses all queries, ten times as often.
