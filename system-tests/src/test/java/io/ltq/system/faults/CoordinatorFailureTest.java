@@ -1,39 +1,21 @@
 package io.ltq.system.faults;
 
 import io.ltq.system.fixture.ClusterProcess;
-import io.ltq.system.fixture.Deployment;
-import io.ltq.system.fixture.TestCluster;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import javax.net.SocketFactory;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The coordinators lose their leader, their quorum or a disk. */
 @Tag("slow")
-class CoordinatorFailureTest {
-    @AutoClose
-    private static Deployment deployment;
-
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startDeployment(@TempDir Path directory) throws IOException {
-        deployment = Deployment.start(directory, 3, FaultRun.WORLD);
-        cluster = deployment.cluster();
-    }
-
-    @BeforeEach
-    void restoreCluster() throws IOException {
-        Faults.restoreCluster(cluster);
+class CoordinatorFailureTest extends SharedDeploymentTest {
+    CoordinatorFailureTest() {
+        super(/* nodeCount= */ 3);
     }
 
     @Test
@@ -89,7 +71,7 @@ class CoordinatorFailureTest {
         });
     }
 
-    private static ClusterProcess findLeader() {
+    private ClusterProcess findLeader() {
         return Faults.findLeader(cluster, SocketFactory.getDefault());
     }
 }

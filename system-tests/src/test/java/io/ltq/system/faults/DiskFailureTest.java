@@ -1,37 +1,19 @@
 package io.ltq.system.faults;
 
 import io.ltq.system.fixture.ClusterProcess;
-import io.ltq.system.fixture.Deployment;
-import io.ltq.system.fixture.TestCluster;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes return with an empty or an old disk. */
 @Tag("slow")
-class DiskFailureTest {
-    @AutoClose
-    private static Deployment deployment;
-
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startDeployment(@TempDir Path directory) throws IOException {
-        deployment = Deployment.start(directory, 3, FaultRun.WORLD);
-        cluster = deployment.cluster();
-    }
-
-    @BeforeEach
-    void restoreCluster() throws IOException {
-        Faults.restoreCluster(cluster);
+class DiskFailureTest extends SharedDeploymentTest {
+    DiskFailureTest() {
+        super(/* nodeCount= */ 3);
     }
 
     /** The first results remain readable only if each lost copy was restored before the next disk was lost. */

@@ -6,40 +6,20 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.system.fixture.ClusterProcess;
-import io.ltq.system.fixture.Deployment;
-import io.ltq.system.fixture.TestCluster;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
 import io.ltq.system.harness.PromiseAssertions;
 import io.ltq.system.harness.Threads;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes crash and pause while they execute queries, own pods and store logs. */
 @Tag("slow")
-class NodeFailureTest {
-    @AutoClose
-    private static Deployment deployment;
-
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startDeployment(@TempDir Path directory) throws IOException {
-        deployment = Deployment.start(directory, 5, FaultRun.WORLD);
-        cluster = deployment.cluster();
-    }
-
-    @BeforeEach
-    void restoreCluster() throws IOException {
-        Faults.restoreCluster(cluster);
+class NodeFailureTest extends SharedDeploymentTest {
+    NodeFailureTest() {
+        super(/* nodeCount= */ 5);
     }
 
     @Test

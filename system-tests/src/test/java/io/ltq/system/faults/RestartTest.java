@@ -5,37 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.QueryStatus;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.system.fixture.ClusterProcess;
-import io.ltq.system.fixture.Deployment;
-import io.ltq.system.fixture.TestCluster;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Planned and unplanned restarts of the smallest replicated cluster. */
 @Tag("slow")
-class RestartTest {
-    @AutoClose
-    private static Deployment deployment;
-
-    private static TestCluster cluster;
-
-    @BeforeAll
-    static void startDeployment(@TempDir Path directory) throws IOException {
-        deployment = Deployment.start(directory, 3, FaultRun.WORLD);
-        cluster = deployment.cluster();
-    }
-
-    @BeforeEach
-    void restoreCluster() throws IOException {
-        Faults.restoreCluster(cluster);
+class RestartTest extends SharedDeploymentTest {
+    RestartTest() {
+        super(/* nodeCount= */ 3);
     }
 
     @Test
