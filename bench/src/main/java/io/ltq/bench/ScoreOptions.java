@@ -30,6 +30,12 @@ final class ScoreOptions {
             description = "Computes floors for a random sample of about N queries (default: ${DEFAULT-VALUE}).")
     private int floorSampleSize;
 
+    @Option(
+            names = "--slowest",
+            paramLabel = "N",
+            description = "Lists the N queries with the highest ratio to the floor, for each latency bound.")
+    private int slowestQueryCount;
+
     @Option(names = "--verify", description = "Also checks the promises, as ltq verify does.")
     private boolean verifiesPromises;
 
@@ -44,6 +50,9 @@ final class ScoreOptions {
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("summary.json").toFile(), score);
+        if (slowestQueryCount > 0) {
+            output.print(scorer.formatSlowestQueries(slowestQueryCount));
+        }
         output.println(report);
         boolean hasPassed = score.isWithinBounds();
         if (verifiesPromises) {

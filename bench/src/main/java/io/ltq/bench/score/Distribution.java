@@ -4,7 +4,7 @@ import java.util.stream.DoubleStream;
 
 /** Exact nearest-rank percentiles; all are NaN if {@code count} is 0. */
 public record Distribution(int count, double p50, double p90, double p99, double max) {
-    static Distribution of(DoubleStream values) {
+    public static Distribution of(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
         return new Distribution(
                 sorted.length,

@@ -20,9 +20,9 @@ import java.util.stream.IntStream;
  * Simulates one query alone on an infinitely fast engine without a cache. A request is sent the moment that its link
  * is known and its pod has received fewer than ten requests in the last second.
  */
-final class FloorModel {
+public final class FloorModel {
     /** The floor of each milestone, and the number of rows that can only be sent at the end. */
-    record Floor(Map<Milestone, Integer> millis, int finalRowCount) {}
+    public record Floor(Map<Milestone, Integer> millis, int finalRowCount) {}
 
     /** A link known from {@code readyMillis} on, and the matching post from which it descends, if any. */
     private record Link(int readyMillis, long document, long matchingPost) {}
@@ -46,7 +46,7 @@ final class FloorModel {
         this.links = new QueryLinks(world, submission);
     }
 
-    static Floor computeFloor(World world, Submission submission) {
+    public static Floor computeFloor(World world, Submission submission) {
         return new FloorModel(world, submission).simulateTraversal();
     }
 

@@ -23,7 +23,7 @@ public enum Milestone implements WireNamed {
     }
 
     /** Returns the time of each milestone that occurs; {@code streamedRowMillis} is in ascending order. */
-    static Map<Milestone, Integer> computeMillis(
+    public static Map<Milestone, Integer> computeMillis(
             OptionalInt firstResultMillis, int[] streamedRowMillis, int endMillis) {
         Map<Milestone, Integer> millis = new EnumMap<>(Milestone.class);
         firstResultMillis.ifPresent(value -> millis.put(FIRST_RESULT, value));

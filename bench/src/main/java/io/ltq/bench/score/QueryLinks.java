@@ -7,16 +7,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /** The links that one workload query follows, taken from the world's model. The hub's own links are left out. */
-record QueryLinks(World world, Submission submission) {
-    boolean isHomepage() {
+public record QueryLinks(World world, Submission submission) {
+    public boolean isHomepage() {
         return submission.shape() != QueryShape.CELEBRITY;
     }
 
-    long getSeed() {
+    public long getSeed() {
         return world.getProfile(isHomepage() ? submission.viewer() : World.CELEBRITY_POD);
     }
 
-    LongList listLinks(long document, long epochMillis) {
+    public LongList listLinks(long document, long epochMillis) {
         LongList links = new LongArrayList();
         if (isHomepage() && document == getSeed()) {
             world.forEachSeedLink(submission.viewer(), links::add);

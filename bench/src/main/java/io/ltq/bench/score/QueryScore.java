@@ -18,11 +18,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a query's record that the score needs, small enough to keep for every query of a run.
  *
  * @param lagMillis how long after its scheduled arrival the generator sent the query
+ * @param details null unless the query was accepted
  * @param timings empty unless the query ended and its floor was computed
  */
 record QueryScore(
@@ -33,7 +35,11 @@ record QueryScore(
         CounterSeries documentsRead,
         Map<Reason, Integer> reasons,
         Coverage coverage,
+        @Nullable Details details,
         Map<Milestone, Timing> timings) {
+
+    /** What identifies an accepted query. {@code server} received it, and may have passed it to another node. */
+    record Details(String id, String server, @Nullable QueryShape shape, int acceptedMillis, int rowCount) {}
 
     record Timing(int observedMillis, int floorMillis) {
         double getRatio() {
@@ -61,11 +67,31 @@ record QueryScore(
                 buildDocumentSeries(record),
                 end.map(QueryEvent.End::reasons).orElse(Map.of()),
                 Coverage.computeCoverage(world, record),
+                record.findEvent(QueryEvent.Accepted.class)
+                        .map(accepted -> describeQuery(record, accepted))
+                        .orElse(null),
                 hasFloor ? compareWithFloor(record, FloorModel.computeFloor(world, record.submission())) : Map.of());
     }
 
     boolean hasEnded() {
         return disposition == Disposition.COMPLETE || disposition == Disposition.PARTIAL;
+    }
+
+    double getDocumentCount() {
+        return documentsRead.computeIncrease(range.extendBy(0, 1));
+    }
+
+    private static Details describeQuery(QueryRecord record, QueryEvent.Accepted accepted) {
+        String server = record.attempts().stream()
+                .filter(attempt -> !attempt.afterAcceptance())
+                .map(QueryRecord.Attempt::server)
+                .reduce("-", (earlier, later) -> later);
+        return new Details(
+                accepted.id(),
+                server,
+                record.submission().shape(),
+                record.events().get(0).millis(),
+                record.rowMillis().length);
     }
 
     private static Disposition classifyQuery(QueryRecord record) {

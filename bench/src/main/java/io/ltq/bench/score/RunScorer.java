@@ -74,6 +74,11 @@ public final class RunScorer {
         return Timeline.formatCsv(run, allQueries);
     }
 
+    /** Returns a table of at most {@code maxQueryCount} measured queries for each milestone that has a bound. */
+    public String formatSlowestQueries(int maxQueryCount) {
+        return SlowQueryReport.formatReport(measuredQueries, maxQueryCount, range.startEpochMillis());
+    }
+
     private RunScore.Load summarizeLoad() {
         List<QueryScore> ended =
                 measuredQueries.stream().filter(QueryScore::hasEnded).toList();
@@ -91,8 +96,7 @@ public final class RunScorer {
                                 () -> new EnumMap<>(Disposition.class),
                                 Collectors.counting())),
                 ended.stream()
-                        .mapToDouble(query -> query.documentsRead()
-                                .computeIncrease(query.range().extendBy(0, 1)))
+                        .mapToDouble(QueryScore::getDocumentCount)
                         .average()
                         .orElse(Double.NaN),
                 reasons,

@@ -95,6 +95,20 @@ class RunScorerTest {
     }
 
     @Test
+    void listsSlowestQueriesWithTheirFloors() throws Exception {
+        writeGenerator(1, REFUSED, Map.of());
+        int floorMillis =
+                FloorModel.computeFloor(WORLD, ANSWERED.submission()).millis().get(Milestone.END);
+
+        String report = RunScorer.readRun(RunRecord.openDirectory(directory), Integer.MAX_VALUE)
+                .formatSlowestQueries(5);
+
+        assertThat(report.lines().filter(line -> line.contains("celebrity")))
+                .hasSize(3)
+                .allMatch(line -> line.contains(" " + END_MILLIS + "/" + floorMillis + " "));
+    }
+
+    @Test
     void rejectsRunWithMissingGenerator() {
         assertThatThrownBy(() -> RunRecord.openDirectory(directory))
                 .hasMessageContaining("expected the records of 2 generators");
