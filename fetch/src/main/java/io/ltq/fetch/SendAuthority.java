@@ -13,16 +13,30 @@ public interface SendAuthority {
     int SHARD_COUNT = 1 << 16;
 
     /**
-     * The assumed bound on the time from a socket write, or from the reset of its connection, to the arrival of an
-     * unanswered request. The fetcher keeps the kernel from retransmitting for longer; see docs/fetching.md.
+     * The assumed bound on the time from the socket write of a request to its arrival, retransmissions and network delay
+     * together. It matters only for requests that are never answered, and when a pod changes its owner.
      */
-    long ARRIVAL_BOUND_NANOS = 500_000_000L;
+    long ARRIVAL_BOUND_NANOS = 3_000_000_000L;
+
+    /** For how long after its write the kernel may retransmit a request. */
+    long RETRANSMISSION_BOUND_NANOS = 2_200_000_000L;
+
+    /** The assumed bound on the time that a request which its server's host has received needs to reach the pod. */
+    long FORWARDING_BOUND_NANOS = 500_000_000L;
 
     /** The authority of a process that shares its pods with no other. */
     SendAuthority EXCLUSIVE = (shard, nowNanos) -> POD_PERMIT_COUNT;
 
     /** Returns how many permits of each pod in {@code shard} this process may use at {@code nowNanos}; 0 to wait. */
     int getPermitCount(int shard, long nowNanos);
+
+    /**
+     * Returns how many requests to one pod may be written but not known to have arrived. Only those can arrive after this
+     * process has lost its authority, so a successor may use the other permits without waiting for the arrival bound.
+     */
+    default int getMaxInTransitCount() {
+        return POD_PERMIT_COUNT;
+    }
 
     /** Returns whether requests for {@code shard} belong to another process, so that waiting here is pointless. */
     default boolean isOwnedElsewhere(int shard) {

@@ -90,7 +90,7 @@ final class SimulatedSender {
 
     private void writeRequest(int pod, int[] permitCounts) {
         Duration transitTime =
-                Duration.ofNanos(simulation.getRandom().nextBoolean() ? 0 : SendAuthority.ARRIVAL_BOUND_NANOS);
+                Duration.ofNanos(simulation.getRandom().nextBoolean() ? 0 : SendAuthority.FORWARDING_BOUND_NANOS);
         simulation.schedule(transitTime, () -> arrivalListener.accept(pod));
         simulation.schedule(transitTime.plusSeconds(1), () -> permitCounts[pod]--);
     }

@@ -26,12 +26,12 @@ abstract class Connection {
 
     /**
      * TCP_USER_TIMEOUT. Linux counts it from the first retransmission, at least 200 ms after the write, and then drops
-     * the connection even while this process is paused. The sum is {@link SendAuthority#ARRIVAL_BOUND_NANOS}.
+     * the connection even while this process is paused. The sum is {@link SendAuthority#FORWARDING_BOUND_NANOS}.
      */
     private static final int RETRANSMISSION_TIMEOUT_MS = 300;
 
     /** Unacknowledged packets may be waiting in a congested network's queue; see journal/pod-permits.md. */
-    private static final long CONGESTED_ARRIVAL_BOUND_NANOS = 8 * SendAuthority.ARRIVAL_BOUND_NANOS;
+    private static final long CONGESTED_ARRIVAL_BOUND_NANOS = 8 * SendAuthority.FORWARDING_BOUND_NANOS;
 
     private static final int ETIMEDOUT = 110;
 
@@ -75,7 +75,7 @@ abstract class Connection {
 
     /** Returns for how long a request that is given up now may still reach the pod. */
     final long getArrivalBoundNanos() {
-        return unacknowledged ? CONGESTED_ARRIVAL_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS;
+        return unacknowledged ? CONGESTED_ARRIVAL_BOUND_NANOS : SendAuthority.FORWARDING_BOUND_NANOS;
     }
 
     /** Returns whether the socket has not accepted all bytes of the last write. */

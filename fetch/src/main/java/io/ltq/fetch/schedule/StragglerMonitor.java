@@ -16,7 +16,8 @@ final class StragglerMonitor {
     /** One document that hangs says little about the others of its pod. */
     private static final int UNAVAILABLE_TIMEOUT_COUNT = 3;
     /** Until the permits of the requests that timed out are free again. */
-    private static final long UNAVAILABLE_NANOS = SendAuthority.ARRIVAL_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
+    private static final long UNAVAILABLE_NANOS =
+            SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
     /** A hedge leaves this many permits for the documents that the slow one links to. */
     private static final int HEDGE_RESERVE_PERMITS = 4;
 

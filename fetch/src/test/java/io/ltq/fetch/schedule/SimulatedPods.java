@@ -242,7 +242,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         @Override
         public void cancelExchange() {
             ended = true;
-            exchange.onArrivalBounded(SendAuthority.ARRIVAL_BOUND_NANOS);
+            exchange.onArrivalBounded(SendAuthority.FORWARDING_BOUND_NANOS);
         }
 
         private void deliverResponse(Reply reply, String body) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ReleaseTimes {
     /** A request arrives within the arrival bound of its write, and then counts at its pod for a second. */
     private static final long REQUEST_LIFETIME_NANOS =
-            SendAuthority.ARRIVAL_BOUND_NANOS + Duration.ofSeconds(1).toNanos();
+            SendAuthority.FORWARDING_BOUND_NANOS + Duration.ofSeconds(1).toNanos();
 
     /**
      * The release of one member's permits under one layout.
