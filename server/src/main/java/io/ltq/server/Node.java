@@ -29,6 +29,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,9 @@ final class Node implements AutoCloseable {
                 peerConfig,
                 membership,
                 podFetcher::openSession,
-                () -> loadSource.get().encodeBits(),
+                () -> ByteBuffer.allocate(Long.BYTES)
+                        .putLong(loadSource.get().encodeBits())
+                        .array(),
                 group,
                 time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
@@ -229,8 +232,11 @@ final class Node implements AutoCloseable {
                 targetUtilization,
                 () -> (double) engine.getStatistics().getRetainedBytes() / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
                 () -> fetcher.getPeerLoads().entrySet().stream()
-                        .collect(
-                                Collectors.toMap(Map.Entry::getKey, entry -> LoadReport.decodeBits(entry.getValue()))));
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey,
+                                entry -> LoadReport.decodeBits(
+                                        ByteBuffer.wrap(entry.getValue().report())
+                                                .getLong()))));
     }
 
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */

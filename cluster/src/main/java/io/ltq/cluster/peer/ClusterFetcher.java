@@ -5,6 +5,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.cluster.peer.transport.PeerNetwork;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.spi.DocumentFetcher;
@@ -16,7 +17,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             PeerConfig config,
             Membership membership,
             LocalFetcher localFetcher,
-            LongSupplier loadSupplier,
+            Supplier<byte[]> loadSupplier,
             EventLoopGroup eventLoops,
             TimeSource time)
             throws IOException {
@@ -71,7 +72,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     }
 
     /** Returns the latest load report of each other member whose connection is responsive. */
-    public Map<Member, Long> getPeerLoads() {
+    public Map<Member, PeerLoad> getPeerLoads() {
         return network.getPeerLoads();
     }
 

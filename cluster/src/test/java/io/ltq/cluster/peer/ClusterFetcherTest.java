@@ -8,9 +8,11 @@ import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.Member;
 import io.ltq.cluster.coordinator.TlsAssertions;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
 import io.ltq.cluster.peer.ScriptedFetcher.Request;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
@@ -86,7 +88,10 @@ class ClusterFetcherTest {
                     .isEqualTo(result);
         }
         assertThat(ownerPods.openSessionCount).hasValue(1);
-        assertThat(executor.fetcher.getPeerLoads()).isEqualTo(Map.of(owner.getSelf(), 101L, successor.getSelf(), 102L));
+        Map<Member, PeerLoad> loads = executor.fetcher.getPeerLoads();
+        assertThat(loads).containsOnlyKeys(owner.getSelf(), successor.getSelf());
+        assertThat(loads.get(owner.getSelf()).report()).containsExactly(101);
+        assertThat(loads.get(successor.getSelf()).report()).containsExactly(102);
         TlsAssertions.assertRefusesClientWithoutCertificate(certificates, owner.fetcher.getPort());
 
         session.close();

@@ -69,7 +69,8 @@ final class PeerTestCluster implements AutoCloseable {
         private Node(int index, PeerConfig config, LocalFetcher localFetcher, int threadCount) throws IOException {
             clockOffsetNanos = Duration.ofDays(index).toNanos();
             eventLoops = Transports.createEventLoopGroup(threadCount, "node-" + index);
-            fetcher = ClusterFetcher.start(config, this, localFetcher, () -> 100 + index, eventLoops, this);
+            fetcher = ClusterFetcher.start(
+                    config, this, localFetcher, () -> new byte[] {(byte) (100 + index)}, eventLoops, this);
             self = new Member("node-" + index, 1, "127.0.0.1", fetcher.getPort(), 0, "unused");
         }
 

@@ -20,6 +20,9 @@ public final class Frames {
     /** Both directions: load report. */
     static final byte HEARTBEAT = 1;
 
+    /** Both directions, last in a batch that has room for it: the sender's monotonic clock. */
+    static final byte TIMESTAMP = 32;
+
     /** To the owner: session id, context. */
     public static final byte OPEN_SESSION = 2;
 

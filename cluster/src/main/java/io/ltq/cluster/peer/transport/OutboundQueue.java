@@ -24,6 +24,8 @@ final class OutboundQueue {
     /** A buffer with less room than this is complete, so that an ordinary document does not make it grow. */
     private static final int MIN_FREE_BYTES = 4 * 1024;
 
+    private static final int TIMESTAMP_FRAME_BYTES = Integer.BYTES + 1 + Long.BYTES;
+
     private final Channel channel;
     private final TransportContext context;
     private final FlushInterval flushInterval;
@@ -117,6 +119,9 @@ final class OutboundQueue {
         task.scheduled = false;
         if (closed || !channel.isWritable()) {
             return List.of();
+        }
+        if (lastBuffer.isWritable(TIMESTAMP_FRAME_BYTES)) {
+            Frames.writeFrame(lastBuffer, Frames.TIMESTAMP, context.time().getNanos());
         }
         List<ByteBuf> batch = takeBuffers();
         while (!backlog.isEmpty() && tryReserveBuffer()) {

@@ -2,6 +2,7 @@ package io.ltq.cluster.peer.transport;
 
 import io.ltq.cluster.Member;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -9,7 +10,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -38,10 +39,11 @@ public final class PeerConnection extends ByteToMessageDecoder {
     private final TransportContext context;
     private final OutboundQueue outbound;
     private final BiFunction<Member, PeerConnection, PeerHandler> handlerFactory;
+    private final PathDelayEstimator pathDelay = new PathDelayEstimator();
     private @Nullable PeerHandler handler;
     private int tickCount;
     private volatile int silentTickCount;
-    private volatile OptionalLong peerLoad = OptionalLong.empty();
+    private volatile byte @Nullable [] loadReport;
 
     PeerConnection(
             Channel channel,
@@ -65,8 +67,9 @@ public final class PeerConnection extends ByteToMessageDecoder {
         return ticks < STALL_TICKS ? 0 : ticks * TICK_INTERVAL.toNanos();
     }
 
-    OptionalLong getPeerLoad() {
-        return getStallNanos() == 0 ? peerLoad : OptionalLong.empty();
+    Optional<PeerLoad> getPeerLoad() {
+        return Optional.ofNullable(getStallNanos() == 0 ? loadReport : null)
+                .map(report -> new PeerLoad(report, pathDelay.getDelayNanos()));
     }
 
     void close() {
@@ -121,7 +124,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
                 break;
             }
             int endIndex = input.skipBytes(Integer.BYTES).readerIndex() + length;
-            readFrame(input.readByte(), input);
+            readFrame(input.readByte(), length - 1, input);
             input.readerIndex(endIndex);
         }
         if (handler != null) {
@@ -129,7 +132,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
         }
     }
 
-    private void readFrame(byte type, ByteBuf input) {
+    private void readFrame(byte type, int payloadLength, ByteBuf input) {
         if (handler == null) {
             int version = type == Frames.HELLO ? input.readInt() : -1;
             if (version != Frames.PROTOCOL_VERSION) {
@@ -138,7 +141,9 @@ public final class PeerConnection extends ByteToMessageDecoder {
             }
             handler = handlerFactory.apply(Frames.readJson(input, Member.class), this);
         } else if (type == Frames.HEARTBEAT) {
-            peerLoad = OptionalLong.of(input.readLong());
+            loadReport = ByteBufUtil.getBytes(input, input.readerIndex(), payloadLength);
+        } else if (type == Frames.TIMESTAMP) {
+            pathDelay.recordBatch(input.readLong(), context.time().getNanos());
         } else {
             handler.onFrame(type, input);
         }
@@ -148,6 +153,12 @@ public final class PeerConnection extends ByteToMessageDecoder {
         int startIndex = Frames.beginFrame(output, Frames.HELLO);
         output.writeInt(Frames.PROTOCOL_VERSION);
         Frames.writeJson(output, context.membership().getSelf());
+        Frames.endFrame(output, startIndex);
+    }
+
+    private void writeHeartbeat(ByteBuf output) {
+        int startIndex = Frames.beginFrame(output, Frames.HEARTBEAT);
+        output.writeBytes(context.loadSupplier().get());
         Frames.endFrame(output, startIndex);
     }
 
@@ -162,10 +173,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
             close();
         } else if (handler != null) {
             if (tickCount++ % HEARTBEAT_TICKS == 0) {
-                sendMessage(
-                        output -> Frames.writeFrame(
-                                output, Frames.HEARTBEAT, context.loadSupplier().getAsLong()),
-                        false);
+                sendMessage(this::writeHeartbeat, false);
             }
             handler.onTick();
         }

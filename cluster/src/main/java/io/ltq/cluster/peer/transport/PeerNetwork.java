@@ -80,8 +80,8 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
     }
 
     /** Returns the latest load report of each member whose connection is responsive. */
-    public Map<Member, Long> getPeerLoads() {
-        Map<Member, Long> loads = new HashMap<>();
+    public Map<Member, PeerLoad> getPeerLoads() {
+        Map<Member, PeerLoad> loads = new HashMap<>();
         for (Member member : membership.getMembers()) {
             Peer<H> peer = peers.get(member);
             if (peer != null) {

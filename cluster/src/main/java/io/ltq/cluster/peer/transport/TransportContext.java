@@ -2,7 +2,7 @@ package io.ltq.cluster.peer.transport;
 
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What all connections of a node share.
@@ -10,4 +10,4 @@ import java.util.function.LongSupplier;
  * @param loadSupplier returns this node's load report, which is opaque to the transport; called on any thread
  */
 public record TransportContext(
-        Membership membership, LongSupplier loadSupplier, PeerCounters counters, TimeSource time) {}
+        Membership membership, Supplier<byte[]> loadSupplier, PeerCounters counters, TimeSource time) {}
