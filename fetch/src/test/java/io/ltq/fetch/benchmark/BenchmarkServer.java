@@ -17,11 +17,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -33,11 +33,15 @@ import java.util.function.BiConsumer;
 
 /**
  * The pods of {@link FetchBenchmark}: 64 loopback ports that answer every GET with 1 KB and the simulator's header
- * fields after 20-400 ms, flushing once per tick. Paths that start with {@code /public} are public, and two thirds of
+ * fields after 20-400 ms (1% after up to 2.5 s), flushing once per tick. Of the pods, 5% never answer and 1% reset
+ * their requests. System property {@code host} selects another address. Paths that start with {@code /public} are public, and two thirds of
  * those have a lifetime. Arguments: {@code h1|h2 basePort tickMs}.
  */
 public final class BenchmarkServer {
+    static final String HOST = System.getProperty("host", "127.0.0.1");
+
     private static final int ORIGIN_COUNT = 64;
+    private static final int STALLED_PERCENT = 5;
 
     private static final ByteBuf BODY =
             Unpooled.unreleasableBuffer(Unpooled.directBuffer().writeZero(1000));
@@ -60,11 +64,28 @@ public final class BenchmarkServer {
                     }
                 });
         for (int index = 0; index < ORIGIN_COUNT; index++) {
-            bootstrap
-                    .bind(NetUtil.LOCALHOST4, Integer.parseInt(arguments[1]) + index)
-                    .sync();
+            bootstrap.bind(HOST, Integer.parseInt(arguments[1]) + index).sync();
         }
         group.terminationFuture().sync();
+    }
+
+    /** Returns whether the pod of {@code path} stalls or resets its requests. */
+    static boolean isFailing(String path) {
+        return getHealthPercentile(path) <= STALLED_PERCENT;
+    }
+
+    private static int getHealthPercentile(String path) {
+        return Math.floorMod(
+                HashCommon.murmurHash3(path.substring(0, path.indexOf('/', 1)).hashCode()), 100);
+    }
+
+    private static void answerRequest(String path, Channel channel, Runnable reset, Runnable write) {
+        int percentile = getHealthPercentile(path);
+        if (percentile == STALLED_PERCENT) {
+            reset.run();
+        } else if (percentile > STALLED_PERCENT) {
+            RESPONSES.get().addResponse(channel, write);
+        }
     }
 
     private static ChannelHandler createHttp2Handler() {
@@ -85,7 +106,9 @@ public final class BenchmarkServer {
                     boolean exclusive,
                     int padding,
                     boolean endOfStream) {
-                RESPONSES.get().addResponse(context.channel(), () -> {
+                Runnable reset = () ->
+                        handler.resetStream(context, streamId, Http2Error.INTERNAL_ERROR.code(), context.newPromise());
+                answerRequest(request.path().toString(), context.channel(), reset, () -> {
                     Http2Headers head = new DefaultHttp2Headers(false).status("200");
                     addFields(request.path().toString(), head::add);
                     handler.encoder().writeHeaders(context, streamId, head, 0, false, context.newPromise());
@@ -118,7 +141,7 @@ public final class BenchmarkServer {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
             String path = request.toString(0, 80, US_ASCII).split(" ", 3)[1];
-            RESPONSES.get().addResponse(context.channel(), () -> {
+            answerRequest(path, context.channel(), context::close, () -> {
                 StringBuilder head = new StringBuilder("HTTP/1.1 200 OK\r\n");
                 addFields(
                         path,
@@ -141,8 +164,9 @@ public final class BenchmarkServer {
         private final Queue<Response> responses = new PriorityQueue<>(Comparator.comparingLong(Response::dueNanos));
 
         void addResponse(Channel channel, Runnable write) {
-            responses.add(new Response(
-                    System.nanoTime() + ThreadLocalRandom.current().nextLong(20_000_000, 400_000_000), channel, write));
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            int delayMs = random.nextInt(100) == 0 ? random.nextInt(400, 2500) : random.nextInt(20, 400);
+            responses.add(new Response(System.nanoTime() + MILLISECONDS.toNanos(delayMs), channel, write));
         }
 
         void sendDue() {

@@ -58,7 +58,7 @@ public final class FetchBenchmark {
 
     private FetchBenchmark(int basePort) {
         origins = IntStream.range(0, ORIGIN_COUNT)
-                .mapToObj(index -> "http://127.0.0.1:" + (basePort + index))
+                .mapToObj(index -> "http://" + BenchmarkServer.HOST + ":" + (basePort + index))
                 .toList();
     }
 
@@ -113,12 +113,12 @@ public final class FetchBenchmark {
         return sessions;
     }
 
-    /** A request's id is the time of the request in microseconds, modulo 2^32. */
+    /** A request's id is the time of the request in microseconds, modulo 2^32; it is odd if the pod fails. */
     private void recordResult(int requestId, FetchResult result) {
         if (result instanceof FetchResult.Fetched fetched) {
             readCount.increment();
             sendDelayMicros.add(Math.max(0, (int) (fetched.sentAtNanos() / 1000) - requestId));
-        } else {
+        } else if (requestId % 2 == 0) {
             missedCount.increment();
         }
     }
@@ -129,13 +129,15 @@ public final class FetchBenchmark {
         loop.scheduleAtFixedRate(
                 () -> {
                     Random random = ThreadLocalRandom.current();
-                    int requestId = (int) (System.nanoTime() / 1000);
+                    int evenMicros = (int) (System.nanoTime() / 2000) * 2;
                     double rampUp = Math.min(1, (System.nanoTime() - startNanos) / (WARMUP_SECONDS * 0.7e9));
                     for (int visit = 0;
                             visit < rampUp * requestsPerSecond * periodMs / 1000 / DOCUMENTS_PER_VISIT;
                             visit++) {
                         FetchSession session = sessions.get(random.nextInt(sessions.size()));
                         String prefix = createVisitPrefix(random);
+                        String path = prefix.substring(prefix.indexOf('/', "http://".length()));
+                        int requestId = evenMicros + (BenchmarkServer.isFailing(path) ? 1 : 0);
                         for (int document = 0; document < DOCUMENTS_PER_VISIT; document++) {
                             session.requestDocument(requestId, prefix + document);
                         }
@@ -167,8 +169,8 @@ public final class FetchBenchmark {
                 .toArray();
         System.gc();
         System.out.printf(
-                "%.0f documents/s, %d missed, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
-                        + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent%n",
+                "%.0f documents/s, %d of working pods missed, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
+                        + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent, %.3f connections opened%n",
                 count / MEASURED_SECONDS,
                 missedCount.sum(),
                 fetcher.getConnectionCount(),
@@ -183,7 +185,8 @@ public final class FetchBenchmark {
                 means[7],
                 means[2],
                 means[3],
-                means[4]);
+                means[4],
+                means[8]);
     }
 
     private long[] readTotals(PodFetcher fetcher) {
@@ -198,7 +201,8 @@ public final class FetchBenchmark {
             sendDelayMicros.sum(),
             loopThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum() - polluter.getCpuNanos(),
             loopThreadIds.stream().mapToLong(threads::getThreadAllocatedBytes).sum() - polluter.getAllocatedBytes(),
-            fetcher.getCount(FetchCounter.CACHE_HITS)
+            fetcher.getCount(FetchCounter.CACHE_HITS),
+            fetcher.getCount(FetchCounter.CONNECTIONS_OPENED)
         };
     }
 }
