@@ -5,12 +5,11 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
@@ -25,9 +24,9 @@ final class ClusterSession implements FetchSession {
     private final RequestRouter router;
     private final TimeSource time;
     private final FaultDelay faultDelay = new FaultDelay();
-    private final Int2ObjectMap<OpenRequest> localRequests = Int2ObjectMaps.synchronize(new Int2ObjectOpenHashMap<>());
+    private final RequestTable openRequests = new RequestTable();
     private final Queue<RequestSender> senders = new ConcurrentLinkedQueue<>();
-    private long requestCount;
+
     private volatile boolean closed;
 
     // Guarded by this.
@@ -44,12 +43,13 @@ final class ClusterSession implements FetchSession {
         this.listener = listener;
         this.router = router;
         this.time = time;
-        this.localSession = localFetcher.openSession(context, this::onLocalResult, this::onLocalReturn);
+        this.localSession = localFetcher.openSession(context, this::onLocalResult, this::retryRequest);
     }
 
     @Override
     public void requestDocument(int requestId, String url) {
-        router.routeRequest(new OpenRequest(this, requestId, url, requestCount++ < URGENT_REQUEST_COUNT));
+        int slot = openRequests.allocateSlot();
+        router.routeRequest(new OpenRequest(this, requestId, url, slot < URGENT_REQUEST_COUNT, slot));
     }
 
     /** Requests to other nodes need no flush: their connections batch them across queries. */
@@ -72,6 +72,7 @@ final class ClusterSession implements FetchSession {
         router.removeSession(this);
         localSession.close();
         senders.forEach(sender -> sender.closeSession(id));
+        openRequests.streamRequests().forEach(request -> removeRequest(request.slot));
     }
 
     long getId() {
@@ -110,8 +111,8 @@ final class ClusterSession implements FetchSession {
 
     synchronized void requestLocally(OpenRequest request) {
         if (!closed) {
-            localRequests.put(request.requestId(), request);
-            LocalFetcher.requestDocument(localSession, request.requestId(), request.url(), request.urgent());
+            openRequests.addRequest(request, null, 0);
+            LocalFetcher.requestDocument(localSession, request.slot, request.url, request.urgent);
         }
     }
 
@@ -124,12 +125,41 @@ final class ClusterSession implements FetchSession {
         return !closed;
     }
 
-    private void onLocalResult(int requestId, FetchResult result) {
-        localRequests.remove(requestId);
-        deliverResult(requestId, result);
+    /** Records that {@code sender} holds {@code request}. The caller has reserved capacity, which removal releases. */
+    void addRequest(OpenRequest request, RequestSender sender, long sentNanos) {
+        openRequests.addRequest(request, sender, sentNanos);
+        if (closed) {
+            // close() may have passed this slot already.
+            removeRequest(request.slot);
+        }
     }
 
-    private void onLocalReturn(int requestId) {
-        router.retryRequest(localRequests.remove(requestId));
+    /** Takes the request in {@code slot} from its holder. Returns null if {@link #close} has done so. */
+    @Nullable
+    OpenRequest removeRequest(int slot) {
+        OpenRequest request = openRequests.removeRequest(slot);
+        if (request != null && request.sender != null) {
+            request.sender.releaseCapacity();
+        }
+        return request;
+    }
+
+    Stream<OpenRequest> streamRequests(RequestSender sender) {
+        return openRequests.streamRequests().filter(request -> sender.equals(request.sender));
+    }
+
+    /** Takes the request in {@code slot} from its holder, which has no result for it, and routes it again. */
+    void retryRequest(int slot) {
+        OpenRequest request = removeRequest(slot);
+        if (request != null) {
+            router.retryRequest(request);
+        }
+    }
+
+    private void onLocalResult(int slot, FetchResult result) {
+        OpenRequest request = removeRequest(slot);
+        if (request != null) {
+            deliverResult(request.requestId, result);
+        }
     }
 }

@@ -1,9 +1,32 @@
 package io.ltq.cluster.peer;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A request without a result. At any time exactly one component holds it: the local fetcher, one connection or the
  * router's retry queue. That is why it gets exactly one result.
- *
- * @param urgent whether the request and its result bypass batching
  */
-record OpenRequest(ClusterSession session, int requestId, String url, boolean urgent) {}
+final class OpenRequest {
+    final ClusterSession session;
+    final int requestId;
+    final String url;
+    /** Whether the request and its result bypass batching. */
+    final boolean urgent;
+    /** The index in the session's {@link RequestTable}, by which owners identify this request. */
+    final int slot;
+
+    // Written by RequestTable, whose slot publishes them.
+    /** The connection that holds the request, or null for the local fetcher. */
+    @Nullable
+    RequestSender sender;
+
+    long sentNanos;
+
+    OpenRequest(ClusterSession session, int requestId, String url, boolean urgent, int slot) {
+        this.session = session;
+        this.requestId = requestId;
+        this.url = url;
+        this.urgent = urgent;
+        this.slot = slot;
+    }
+}

@@ -8,6 +8,7 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,22 +68,26 @@ final class RequestRouter {
         return sessions.get(sessionId);
     }
 
+    Collection<ClusterSession> getSessions() {
+        return sessions.values();
+    }
+
     /** The caller must flush the request's session afterwards. */
     void routeRequest(OpenRequest request) {
         PolicyState state = policyState;
-        Fetched cached = state.hotDocuments().findDocument(request.url());
+        Fetched cached = state.hotDocuments().findDocument(request.url);
         if (cached != null
                 && HotDocumentCache.isFresh(
                         cached,
-                        request.session().getContext().maxAgeSeconds(),
+                        request.session.getContext().maxAgeSeconds(),
                         context.time().getNanos())) {
             context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
-            request.session().deliverResult(request.requestId(), cached);
+            request.session.deliverResult(request.requestId, cached);
             return;
         }
-        Member owner = membership.getOwner(state.locator().getShard(request.url()));
+        Member owner = membership.getOwner(state.locator().getShard(request.url));
         if (membership.getSelf().equals(owner)) {
-            request.session().requestLocally(request);
+            request.session.requestLocally(request);
             return;
         }
         RequestSender sender = owner == null ? null : senders.findSender(owner);
@@ -96,9 +101,9 @@ final class RequestRouter {
     /** Delivers the result that another node fetched. */
     void completeRequest(OpenRequest request, FetchResult result) {
         if (result instanceof Fetched document) {
-            policyState.hotDocuments().offerDocument(request.url(), document);
+            policyState.hotDocuments().offerDocument(request.url, document);
         }
-        request.session().deliverResult(request.requestId(), result);
+        request.session.deliverResult(request.requestId, result);
     }
 
     /** Takes back a request that its owner returned or lost. It waits for a change, since views may still disagree. */
@@ -127,8 +132,8 @@ final class RequestRouter {
         waitingRequests.drainTo(batch);
         Map<ClusterSession, Long> waitStartTimes = new HashMap<>();
         for (WaitingRequest waiting : batch) {
-            if (!waiting.request().session().isClosed()) {
-                waitStartTimes.putIfAbsent(waiting.request().session(), waiting.sinceNanos());
+            if (!waiting.request().session.isClosed()) {
+                waitStartTimes.putIfAbsent(waiting.request().session, waiting.sinceNanos());
                 routeRequest(waiting.request());
             }
         }

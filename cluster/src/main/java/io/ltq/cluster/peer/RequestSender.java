@@ -11,23 +11,28 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The executor's side of one connection. It holds each request until its result arrives, and gives it back to the
  * router if the connection closes first.
  *
- * <p>{@link #sendRequest} and {@link #closeSession} are thread-safe. The other methods run on the connection's event loop.
+ * <p>{@link #sendRequest}, {@link #releaseCapacity} and {@link #closeSession} are thread-safe. The other methods run on
+ * the connection's event loop.
  */
 final class RequestSender {
+    /** Bounds what one executor can make an owner queue, results included. */
+    static final int MAX_OPEN_REQUESTS = 1 << 16;
+
     private final PeerConnection connection;
     private final TransportContext context;
     private final RequestRouter router;
     private final BodyDownloader bodyDownloader;
     private final FetchCodec codec = new FetchCodec();
-    private final RequestTable openRequests = new RequestTable();
+    private final AtomicInteger openRequestCount = new AtomicInteger();
 
-    /** The requests that found the table full. */
+    /** The requests beyond {@link #MAX_OPEN_REQUESTS}. */
     private final Queue<OpenRequest> backlog = new ConcurrentLinkedQueue<>();
 
     /** The sessions whose context the owner has; used only while writing frames. */
@@ -46,7 +51,11 @@ final class RequestSender {
     }
 
     void sendRequest(OpenRequest request) {
-        connection.sendMessage(new RequestMessage(this, request), request.urgent());
+        connection.sendMessage(new RequestMessage(this, request), request.urgent);
+    }
+
+    void releaseCapacity() {
+        openRequestCount.decrementAndGet();
     }
 
     void closeSession(long sessionId) {
@@ -54,34 +63,36 @@ final class RequestSender {
     }
 
     void readResult(ByteBuf input) {
-        OpenRequest request = openRequests.removeRequest(input.readLong(), FetchCodec.toSlot(input.readInt()));
-        completeRequest(request, decodeResult(input, request));
+        ClusterSession session = router.findSession(input.readLong());
+        int slot = FetchCodec.toSlot(input.readInt());
+        FetchResult result = decodeResult(input, session);
+        if (session != null) {
+            completeRequest(session, slot, result);
+        }
     }
 
     /** The request stays open while its body is downloaded, so that a lost connection sends it again. */
     void readLargeResult(ByteBuf input) {
-        long sessionId = input.readLong();
+        ClusterSession session = router.findSession(input.readLong());
         int slot = FetchCodec.toSlot(input.readInt());
         long bodyId = input.readLong();
         int bodyLength = input.readInt();
-        OpenRequest request = openRequests.findRequest(sessionId, slot);
-        Fetched document = (Fetched) decodeResult(input, request);
-        if (request == null) {
+        Fetched document = (Fetched) decodeResult(input, session);
+        if (session == null) {
             bodyDownloader.releaseBody(bodyId);
         } else {
             bodyDownloader.obtainBody(
                     bodyId,
                     bodyLength,
                     document.sha256(),
-                    body -> completeRequest(
-                            openRequests.removeRequest(sessionId, slot), FetchCodec.replaceBody(document, body)));
+                    body -> completeRequest(session, slot, FetchCodec.replaceBody(document, body)));
         }
     }
 
     void readReturnedRequest(ByteBuf input) {
-        OpenRequest request = openRequests.removeRequest(input.readLong(), FetchCodec.toSlot(input.readInt()));
-        if (request != null) {
-            router.retryRequest(request);
+        ClusterSession session = router.findSession(input.readLong());
+        if (session != null) {
+            session.retryRequest(FetchCodec.toSlot(input.readInt()));
         }
     }
 
@@ -97,17 +108,18 @@ final class RequestSender {
         lastTickNanos = context.time().getNanos();
         long stallNanos = connection.getStallNanos();
         if (stallNanos > 0) {
-            openRequests.forEachRequest(
-                    (request, sentNanos) -> request.session().recordFaultDelay(stallNanos));
+            router.getSessions().stream()
+                    .filter(session -> session.streamRequests(this).findAny().isPresent())
+                    .forEach(session -> session.recordFaultDelay(stallNanos));
         }
         backlog.stream()
-                .map(OpenRequest::session)
+                .map(request -> request.session)
                 .distinct()
                 .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
     }
 
     void sendBacklog() {
-        for (int count = openRequests.getFreeCount(); count > 0 && !backlog.isEmpty(); count--) {
+        for (int count = MAX_OPEN_REQUESTS - openRequestCount.get(); count > 0 && !backlog.isEmpty(); count--) {
             sendRequest(backlog.remove());
         }
     }
@@ -115,42 +127,46 @@ final class RequestSender {
     /** The time since a request was sent is lost, because the next owner starts its pod's timeout anew. */
     void retryOpenRequests() {
         long nowNanos = context.time().getNanos();
-        openRequests.forEachRequest((request, sentNanos) -> {
-            request.session().recordFaultDelay(nowNanos - sentNanos);
-            router.retryRequest(request);
-        });
+        for (ClusterSession session : router.getSessions()) {
+            session.streamRequests(this).forEach(request -> {
+                session.recordFaultDelay(nowNanos - request.sentNanos);
+                session.retryRequest(request.slot);
+            });
+        }
         backlog.forEach(router::retryRequest);
     }
 
     /** The result of a closed session is decoded too, since the codec has state. */
-    private FetchResult decodeResult(ByteBuf input, @Nullable OpenRequest request) {
+    private FetchResult decodeResult(ByteBuf input, @Nullable ClusterSession session) {
         return codec.readResult(
-                input, request == null ? 0 : request.session().getContext().acceptedAtNanos());
+                input, session == null ? 0 : session.getContext().acceptedAtNanos());
     }
 
-    private void completeRequest(@Nullable OpenRequest request, FetchResult result) {
+    private void completeRequest(ClusterSession session, int slot, FetchResult result) {
+        OpenRequest request = session.removeRequest(slot);
         if (request != null) {
             router.completeRequest(request, result);
         }
     }
 
     private void writeRequest(ByteBuf output, OpenRequest request) {
-        ClusterSession session = request.session();
+        ClusterSession session = request.session;
         boolean announced = announcedSessionIds.contains(session.getId());
         if (!announced && !session.addSender(this)) {
             return;
         }
-        int slot = openRequests.addRequest(request, lastTickNanos);
-        if (slot == RequestTable.FULL) {
+        if (openRequestCount.getAndIncrement() >= MAX_OPEN_REQUESTS) {
+            releaseCapacity();
             backlog.add(request);
             return;
         }
+        session.addRequest(request, this, lastTickNanos);
         if (!announced) {
             writeOpenSession(output, session);
         }
         int startIndex = Frames.beginFrame(output, Frames.REQUEST);
-        output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(slot, request.urgent()));
-        Frames.writeString(output, request.url());
+        output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.urgent));
+        Frames.writeString(output, request.url);
         Frames.endFrame(output, startIndex);
         context.counters().addCount(PeerCounter.REQUESTS_SENT, 1);
     }
@@ -168,7 +184,6 @@ final class RequestSender {
 
     private void writeCloseSession(ByteBuf output, long sessionId) {
         if (announcedSessionIds.remove(sessionId)) {
-            openRequests.removeSession(sessionId);
             Frames.writeFrame(output, Frames.CLOSE_SESSION, sessionId);
         }
     }

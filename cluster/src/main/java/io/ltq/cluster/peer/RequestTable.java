@@ -1,80 +1,58 @@
 package io.ltq.cluster.peer;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open requests of one connection, by slot. The slot travels with the request and its result, so a result needs no
- * hash lookup. A closed session's slots are reused at once; the session id tells its late results apart. Thread-safe.
+ * The requests of one session that await an owner's reply, by slot. The slot travels with the request and its result, so
+ * a result needs no hash lookup. Slots are consecutive and never reused: a batch of requests writes adjacent memory,
+ * whichever owners it goes to.
+ *
+ * <p>Lock-free. One thread at a time calls {@link #allocateSlot}; the other methods are thread-safe.
  */
 final class RequestTable {
-    /** Bounds what one executor can make an owner queue, results included. */
-    static final int CAPACITY = 1 << 16;
+    private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(OpenRequest[].class);
+    private static final int PAGE_SIZE = 1024;
 
-    static final int FULL = -1;
+    /** Pages never move, so growth cannot lose a concurrent removal. */
+    private volatile OpenRequest[][] pages = {};
 
-    private final List<@Nullable OpenRequest> requests = new ArrayList<>();
-    private final LongArrayList sessionIds = new LongArrayList();
-    private final LongArrayList sendTimes = new LongArrayList();
+    private int slotCount;
 
-    /** A stack, so that the slots in use stay few and cached. */
-    private final IntArrayList freeSlots = new IntArrayList();
+    int allocateSlot() {
+        if (slotCount % PAGE_SIZE == 0) {
+            OpenRequest[][] grown = Arrays.copyOf(pages, pages.length + 1);
+            grown[grown.length - 1] = new OpenRequest[PAGE_SIZE];
+            pages = grown;
+        }
+        return slotCount++;
+    }
 
-    /** Returns the request's slot, or {@link #FULL}. */
-    synchronized int addRequest(OpenRequest request, long sentNanos) {
-        if (freeSlots.isEmpty()) {
-            if (requests.size() == CAPACITY) {
-                return FULL;
+    /** Adds a request that {@code sender} holds, or the local fetcher if that is null. */
+    void addRequest(OpenRequest request, @Nullable RequestSender sender, long sentNanos) {
+        request.sender = sender;
+        request.sentNanos = sentNanos;
+        SLOTS.setVolatile(pages[request.slot / PAGE_SIZE], request.slot % PAGE_SIZE, request);
+    }
+
+    /** Empties {@code slot} and returns its request, which only one of several concurrent callers receives. */
+    @Nullable
+    OpenRequest removeRequest(int slot) {
+        return (OpenRequest) SLOTS.getAndSet(pages[slot / PAGE_SIZE], slot % PAGE_SIZE, (OpenRequest) null);
+    }
+
+    /** Returns the requests in slot order, reading each page only when the stream reaches it. */
+    Stream<OpenRequest> streamRequests() {
+        return Arrays.stream(pages).mapMulti((page, consumer) -> {
+            for (int index = 0; index < PAGE_SIZE; index++) {
+                OpenRequest request = (OpenRequest) SLOTS.getVolatile(page, index);
+                if (request != null) {
+                    consumer.accept(request);
+                }
             }
-            freeSlots.push(requests.size());
-            requests.add(null);
-            sessionIds.add(0);
-            sendTimes.add(0);
-        }
-        int slot = freeSlots.popInt();
-        requests.set(slot, request);
-        sessionIds.set(slot, request.session().getId());
-        sendTimes.set(slot, sentNanos);
-        return slot;
-    }
-
-    /** Returns null if the session was closed. */
-    synchronized @Nullable OpenRequest findRequest(long sessionId, int slot) {
-        return sessionIds.getLong(slot) == sessionId ? requests.get(slot) : null;
-    }
-
-    synchronized @Nullable OpenRequest removeRequest(long sessionId, int slot) {
-        OpenRequest request = findRequest(sessionId, slot);
-        if (request != null) {
-            requests.set(slot, null);
-            freeSlots.push(slot);
-        }
-        return request;
-    }
-
-    synchronized void removeSession(long sessionId) {
-        for (int slot = 0; slot < sessionIds.size(); slot++) {
-            if (sessionIds.getLong(slot) == sessionId) {
-                removeRequest(sessionId, slot);
-            }
-        }
-    }
-
-    synchronized int getFreeCount() {
-        return CAPACITY - requests.size() + freeSlots.size();
-    }
-
-    /** Passes each request and its send time to {@code action}, which must not send a message. */
-    synchronized void forEachRequest(ObjLongConsumer<OpenRequest> action) {
-        for (int slot = 0; slot < requests.size(); slot++) {
-            OpenRequest request = requests.get(slot);
-            if (request != null) {
-                action.accept(request, sendTimes.getLong(slot));
-            }
-        }
+        });
     }
 }

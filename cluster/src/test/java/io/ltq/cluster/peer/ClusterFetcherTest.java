@@ -176,7 +176,7 @@ class ClusterFetcherTest {
         closedSession.close();
         int requestId = sendRequest(openSession(60));
         Request request = ownerPods.takeRequest();
-        assertThat(request.id()).as("reused slot").isEqualTo(lateRequest.id());
+        assertThat(request.id()).as("slot in both sessions").isEqualTo(lateRequest.id());
 
         lateRequest.complete(createDocument(10, 0));
         request.complete(ABSENT);
@@ -241,13 +241,13 @@ class ClusterFetcherTest {
     void boundsOpenRequestsAtOwnerAndAnswersAll() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);
-        int requestCount = RequestTable.CAPACITY + 5000;
+        int requestCount = RequestSender.MAX_OPEN_REQUESTS + 5000;
         for (int count = 0; count < requestCount; count++) {
             sendRequest(session);
         }
         await().atMost(TIMEOUT)
                 .during(Duration.ofMillis(300))
-                .until(() -> ownerPods.requests.size() == RequestTable.CAPACITY);
+                .until(() -> ownerPods.requests.size() == RequestSender.MAX_OPEN_REQUESTS);
 
         Fetched document = createDocument(1000, 0);
         for (int count = 0; count < requestCount; count++) {
