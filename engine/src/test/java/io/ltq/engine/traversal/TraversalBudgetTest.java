@@ -9,6 +9,8 @@ import io.ltq.api.Reason;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.rdf.JsonLdContexts;
+import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
@@ -86,18 +88,27 @@ class TraversalBudgetTest {
 
     @Test
     void hubQueriesTakeTurnsWithoutLosingTime() {
-        web.putTurtle("hub", createLinks("hub", "hub/", 60_000));
+        FetchResult.Fetched hub = (FetchResult.Fetched) SimulatedWeb.createTurtle(createLinks("hub", "hub/", 60_000));
+        web.putResponse("hub", hub);
+        SourceDocument source = new SourceDocument(SimulatedWeb.ORIGIN + "hub", hub.contentType(), hub.body());
+        long indexBytes = new IndexedDocument(source, JsonLdContexts.EMPTY).getRetainedBytes();
         QueryRequest.Builder request =
                 Simulation.createRequest(POSTS_QUERY).setMaxDocuments(100).setTimeoutMs(5_000);
         List<QueryHandle> queries =
                 Stream.generate(() -> startQuery(request)).limit(4).toList();
         simulation.getScheduler().advanceMillis(1_000);
-        // The waiting queries are charged only for their shares of the hub's index.
-        long totalBytes =
-                queries.stream().mapToLong(QueryHandle::getRetainedBytes).sum();
         assertThat(queries)
-                .filteredOn(query -> query.getRetainedBytes() > totalBytes / 2)
-                .hasSize(1);
+                .filteredOn(query -> query.getRowCount() > 0)
+                .singleElement()
+                .satisfies(query -> assertThat(query.getRetainedBytes()).isGreaterThan(1_000_000));
+        // The waiting queries hold none of the hub's triples, but share the charge for its index. A query updates its
+        // share when it runs, which the friend's response causes.
+        simulation.getScheduler().advanceMillis(2_000);
+        assertThat(queries)
+                .filteredOn(query -> query.getRowCount() == 0)
+                .hasSize(3)
+                .allSatisfy(query ->
+                        assertThat(query.getRetainedBytes() - indexBytes / 3).isBetween(0L, 1_000_000L));
         queries.get(1).cancelQuery();
         for (int index : List.of(0, 2, 3)) {
             assertThat(Simulation.getEnd(awaitEnd(queries.get(index))).counts()).containsEntry(Outcome.READ, 100);
