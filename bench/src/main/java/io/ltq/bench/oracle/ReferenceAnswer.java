@@ -12,11 +12,14 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.query.ARQ;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
+import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingComparator;
+import org.apache.jena.sparql.engine.main.OpExecutorFactory;
 import org.apache.jena.sparql.exec.QueryExec;
+import org.apache.jena.sparql.exec.QueryExecBuilder;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 
@@ -24,25 +27,30 @@ import org.jspecify.annotations.Nullable;
  * Jena ARQ's answer to a query, in a form that admits every valid order and every valid choice under LIMIT.
  *
  * @param tieGroups all rows before OFFSET and LIMIT, in order, grouped by equal sort keys; one group without ORDER BY
+ * @param concatenations the operands of each GROUP_CONCAT, whose canonical terms are in the rows
  */
-public record ReferenceAnswer(List<List<Map<String, Node>>> tieGroups, long offset, long limit) {
+public record ReferenceAnswer(
+        List<List<Map<String, Node>>> tieGroups, long offset, long limit, Set<Concatenation> concatenations) {
     private record SortedRow(Map<String, Node> row, List<@Nullable NodeValue> sortKey) {}
 
     /** Evaluates {@code query} without network access or property functions. REDUCED is treated as DISTINCT. */
     public static ReferenceAnswer evaluateQuery(Query query, DatasetGraph dataset) {
+        Set<Concatenation> concatenations = new HashSet<>();
+        QueryExecBuilder executor = createExecutor(dataset, concatenations);
         if (query.isSelectType()) {
             return new ReferenceAnswer(
-                    selectTieGroups(query, dataset),
+                    selectTieGroups(query, executor),
                     query.hasOffset() ? query.getOffset() : 0,
-                    query.hasLimit() ? query.getLimit() : Long.MAX_VALUE);
+                    query.hasLimit() ? query.getLimit() : Long.MAX_VALUE,
+                    concatenations);
         }
-        try (QueryExec execution = createExecution(query, dataset)) {
+        try (QueryExec execution = executor.query(query).build()) {
             List<Map<String, Node>> rows = switch (query.queryType()) {
                 case ASK -> execution.ask() ? List.of(Map.of()) : List.of();
                 case DESCRIBE -> convertTriples(execution.describe());
                 default -> convertTriples(execution.construct());
             };
-            return new ReferenceAnswer(List.of(rows), 0, Long.MAX_VALUE);
+            return new ReferenceAnswer(List.of(rows), 0, Long.MAX_VALUE, concatenations);
         }
     }
 
@@ -51,10 +59,10 @@ public record ReferenceAnswer(List<List<Map<String, Node>>> tieGroups, long offs
                 limit, Math.max(0, tieGroups.stream().mapToLong(List::size).sum() - offset));
     }
 
-    private static List<List<Map<String, Node>>> selectTieGroups(Query query, DatasetGraph dataset) {
+    private static List<List<Map<String, Node>>> selectTieGroups(Query query, QueryExecBuilder executor) {
         List<SortCondition> conditions = query.hasOrderBy() ? query.getOrderBy() : List.of();
         Comparator<SortedRow> order = (left, right) -> compareSortKeys(conditions, left, right);
-        List<SortedRow> rows = selectRowsWithSortKeys(query, dataset);
+        List<SortedRow> rows = selectRowsWithSortKeys(query, executor);
         rows.sort(order);
         boolean keepsDuplicates = !query.isDistinct() && !query.isReduced();
         Set<Map<String, Node>> seenRows = new HashSet<>();
@@ -73,7 +81,7 @@ public record ReferenceAnswer(List<List<Map<String, Node>>> tieGroups, long offs
     }
 
     /** Evaluates the query without DISTINCT, OFFSET and LIMIT, with its sort expressions added to the projection. */
-    private static List<SortedRow> selectRowsWithSortKeys(Query query, DatasetGraph dataset) {
+    private static List<SortedRow> selectRowsWithSortKeys(Query query, QueryExecBuilder executor) {
         List<Var> variables = query.getProjectVars();
         Query unsliced = query.cloneQuery();
         unsliced.setLimit(Query.NOLIMIT);
@@ -94,7 +102,7 @@ public record ReferenceAnswer(List<List<Map<String, Node>>> tieGroups, long offs
             unsliced.getOrderBy().clear();
         }
         List<SortedRow> rows = new ArrayList<>();
-        try (QueryExec execution = createExecution(unsliced, dataset)) {
+        try (QueryExec execution = executor.query(unsliced).build()) {
             execution.select().forEachRemaining(binding -> rows.add(convertBinding(binding, variables, keyVariables)));
         }
         return rows;
@@ -139,12 +147,12 @@ public record ReferenceAnswer(List<List<Map<String, Node>>> tieGroups, long offs
                 .toList();
     }
 
-    private static QueryExec createExecution(Query query, DatasetGraph dataset) {
+    private static QueryExecBuilder createExecutor(DatasetGraph dataset, Set<Concatenation> concatenations) {
+        OpExecutorFactory recorders = context -> new ConcatenationRecorder(context, concatenations);
         return QueryExec.dataset(dataset)
-                .query(query)
                 .set(ARQ.enablePropertyFunctions, false)
                 .set(ARQ.propertyFunctions, false)
                 .set(ARQ.httpServiceAllowed, false)
-                .build();
+                .set(ARQConstants.sysOpExecutorFactory, recorders);
     }
 }

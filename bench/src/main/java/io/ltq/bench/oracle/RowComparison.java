@@ -23,8 +23,9 @@ public final class RowComparison {
 
     /** Returns a description of the first difference, if there is one. */
     public static Optional<String> findDifference(ReferenceAnswer expected, List<Map<String, RdfTerm>> actualRows) {
+        ConcatenationIndex concatenations = new ConcatenationIndex(expected);
         List<Map<String, Node>> actual =
-                actualRows.stream().map(RowComparison::convertRow).toList();
+                actualRows.stream().map(row -> convertRow(row, concatenations)).toList();
         if (actual.size() != expected.countRows()) {
             return Optional.of(describeCountDifference(expected, actual));
         }
@@ -64,9 +65,10 @@ public final class RowComparison {
         return NodeFactory.createLiteralString(term.value());
     }
 
-    private static Map<String, Node> convertRow(Map<String, RdfTerm> bindings) {
+    private static Map<String, Node> convertRow(Map<String, RdfTerm> bindings, ConcatenationIndex concatenations) {
         Map<String, Node> row = new HashMap<>();
-        bindings.forEach((variable, term) -> row.put(variable, convertTerm(term)));
+        bindings.forEach(
+                (variable, term) -> row.put(variable, concatenations.canonicalizeTerm(variable, convertTerm(term))));
         return row;
     }
 
