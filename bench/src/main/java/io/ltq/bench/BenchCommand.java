@@ -141,7 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
                         "Recording %d s of warm-up and %d s of load in %s%n",
                         warmupSeconds, durationSeconds, directory);
         try {
-            new LoadGenerator(world, client, plan, assignment).runLoad(directory, target.probes());
+            new LoadGenerator(world, client, plan, assignment).runLoad(directory, target.servers(), target.probes());
         } catch (FileAlreadyExistsException exception) {
             throw new IllegalArgumentException(exception.getFile() + " exists; choose another --output-dir", exception);
         }

@@ -43,9 +43,10 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--clock-skew-ms",
             paramLabel = "N",
-            defaultValue = "" + QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS,
-            description = "The largest difference between the clocks of two machines (default: ${DEFAULT-VALUE}).")
-    private long clockSkewMillis;
+            description =
+                    "The largest difference between the clocks of two machines (default: as measured by ltq bench, else "
+                            + QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS + ").")
+    private @Nullable Long clockSkewMillis;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

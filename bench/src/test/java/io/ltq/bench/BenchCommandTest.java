@@ -26,6 +26,8 @@ class BenchCommandTest {
             {"type":"error","code":"internal_error","detail":"lost the log"}
             """;
 
+    private static final long NODE_CLOCK_LAG_MILLIS = 600_000;
+
     private final StringWriter output = new StringWriter();
 
     @Test
@@ -37,6 +39,11 @@ class BenchCommandTest {
         server.createContext("/v1/queries", exchange -> {
             queryCount.incrementAndGet();
             sendReply(exchange, FAILED_STREAM);
+        });
+        server.createContext("/healthz", exchange -> {
+            exchange.getResponseHeaders()
+                    .set("Ltq-Time", Long.toString(System.currentTimeMillis() - NODE_CLOCK_LAG_MILLIS));
+            sendReply(exchange, "ok");
         });
         server.start();
         try (Simulator simulator = Simulator.start(WorldSettings.of())) {
@@ -61,6 +68,10 @@ class BenchCommandTest {
         assertThat(runCommand(new VerifyCommand(), directory.toString())).isEqualTo(VerifyCommand.EXIT_CHECK_FAILED);
         assertThat(output.toString())
                 .contains("FAIL rejected or unfinished", "FAIL each accepted query ends", "lost the log");
+        JsonNode verification =
+                Json.MAPPER.readTree(directory.resolve("verification.json").toFile());
+        assertThat(verification.path("clockSkewMillis").asLong())
+                .isBetween(NODE_CLOCK_LAG_MILLIS, NODE_CLOCK_LAG_MILLIS + 30_000);
     }
 
     private int runCommand(Object command, String... arguments) {

@@ -52,6 +52,7 @@ final class ControlHandler implements HttpHandler {
             case "GET " + OpenIdProvider.DISCOVERY_PATH -> sendJson(exchange, 200, provider.getDiscoveryDocument());
             case "GET " + OpenIdProvider.KEY_SET_PATH -> sendJson(exchange, 200, provider.getPublicKeySet());
             case "POST " + OpenIdProvider.TOKEN_PATH -> issueToken(exchange);
+            case "GET /healthz" -> sendTime(exchange);
             case "GET /world" -> sendWorldDescriptor(exchange);
             case "GET /report" -> sendJson(exchange, 200, server.createReport(false));
             case "DELETE /report" -> sendJson(exchange, 200, server.createReport(true));
@@ -92,6 +93,11 @@ final class ControlHandler implements HttpHandler {
         }
         server.setPodHealth(override.pod(), override.health());
         sendJson(exchange, 200, override);
+    }
+
+    private static void sendTime(HttpExchange exchange) throws IOException {
+        exchange.getResponseHeaders().set("Ltq-Time", Long.toString(System.currentTimeMillis()));
+        exchange.sendResponseHeaders(204, -1);
     }
 
     private static String readBody(HttpExchange exchange) throws IOException {

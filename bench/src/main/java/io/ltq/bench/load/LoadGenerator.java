@@ -15,6 +15,7 @@ import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,7 +63,7 @@ public final class LoadGenerator {
      * Returns once every query has ended and the record is in {@code outputDirectory}. The first generator also resets
      * and fetches the simulator's report, and samples the simulator and {@code engineProbes}.
      */
-    public void runLoad(Path outputDirectory, List<CounterProbe> engineProbes)
+    public void runLoad(Path outputDirectory, List<URI> nodeUrls, List<CounterProbe> engineProbes)
             throws IOException, InterruptedException {
         boolean isFirst = assignment.index() == 0;
         ControlClient simulator = new ControlClient(world.getLayout().controlUrls());
@@ -73,8 +74,11 @@ public final class LoadGenerator {
             probes.addAll(engineProbes);
             world.getLayout().controlUrls().forEach(url -> probes.add(CounterProbe.ofSimulator(url)));
         }
+        List<URI> serverUrls = new ArrayList<>(nodeUrls);
+        world.getLayout().controlUrls().forEach(url -> serverUrls.add(URI.create(url)));
         try (RecordWriter writer = new RecordWriter(outputDirectory, assignment.index());
-                CounterMonitor monitor = new CounterMonitor(probes)) {
+                CounterMonitor monitor = new CounterMonitor(probes);
+                ClockMonitor clocks = new ClockMonitor(serverUrls)) {
             runQueries(writer);
             writer.writeGeneratorRecord(new GeneratorRecord(
                     world.getDescriptor(),
@@ -84,7 +88,8 @@ public final class LoadGenerator {
                     assignment.index(),
                     assignment.count(),
                     monitor.finishSampling(),
-                    isFirst ? simulator.fetchReport() : null));
+                    isFirst ? simulator.fetchReport() : null,
+                    clocks.measureSkewMillis()));
         }
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param offeredRate the queries per second of all generators together
  * @param counters one series per process
  * @param podReport what the pods received during the whole run; only the first generator fetches it
+ * @param clockSkewMillis bounds the difference between the clocks of this generator, the nodes and the simulators
  */
 public record GeneratorRecord(
         WorldDescriptor world,
@@ -22,4 +23,5 @@ public record GeneratorRecord(
         int generatorIndex,
         int generatorCount,
         Map<Counter, List<CounterSeries>> counters,
-        @Nullable SimulatorReport podReport) {}
+        @Nullable SimulatorReport podReport,
+        @Nullable Long clockSkewMillis) {}

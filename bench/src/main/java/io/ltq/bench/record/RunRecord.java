@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -89,6 +90,17 @@ public final class RunRecord {
 
     public TimeRange getMeasuredRange() {
         return getFirstGenerator().measuredRange();
+    }
+
+    /** Returns the greatest clock skew that a generator measured, or nothing if one of them has no measurement. */
+    public Optional<Long> findClockSkewMillis() {
+        List<Long> measurements = generators.stream()
+                .map(GeneratorRecord::clockSkewMillis)
+                .filter(Objects::nonNull)
+                .toList();
+        return measurements.size() < generators.size()
+                ? Optional.empty()
+                : measurements.stream().max(Long::compare);
     }
 
     public SimulatorReport getPodReport() {

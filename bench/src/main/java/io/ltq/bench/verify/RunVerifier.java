@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a whole run, the warm-up included, from the records of its clients and pods alone. */
@@ -18,12 +19,16 @@ public final class RunVerifier {
     private RunVerifier() {}
 
     public static VerificationReport verifyRun(RunRecord run) throws IOException, InterruptedException {
-        return verifyRun(run, QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS, null);
+        return verifyRun(run, null, null);
     }
 
     /** With a {@code requestLogDirectory}, each document read must also match a request that its pod logged. */
-    public static VerificationReport verifyRun(RunRecord run, long clockSkewMillis, @Nullable Path requestLogDirectory)
+    public static VerificationReport verifyRun(
+            RunRecord run, @Nullable Long clockSkewOverrideMillis, @Nullable Path requestLogDirectory)
             throws IOException, InterruptedException {
+        long clockSkewMillis = Optional.ofNullable(clockSkewOverrideMillis)
+                .or(run::findClockSkewMillis)
+                .orElse(QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS);
         World world = run.createWorld();
         QueryVerifier verifier = new QueryVerifier(world, clockSkewMillis);
         RequestClaims claims = new RequestClaims(world, clockSkewMillis);
@@ -48,6 +53,7 @@ public final class RunVerifier {
                 results.stream().filter(QueryResult::isResumed).count(),
                 results.stream().filter(QueryResult::hasManifest).count(),
                 run.getPodReport().requestCount(),
+                clockSkewMillis,
                 violations);
     }
 

@@ -9,7 +9,12 @@ import java.util.Locale;
  * @param answerCount the queries whose answer was verified in full; the others have only their stream checked
  */
 public record VerificationReport(
-        long acceptedCount, long resumedCount, long answerCount, long podRequestCount, List<Violation> violations) {
+        long acceptedCount,
+        long resumedCount,
+        long answerCount,
+        long podRequestCount,
+        long clockSkewMillis,
+        List<Violation> violations) {
     private static final int MAX_EXAMPLES_PER_CHECK = 3;
 
     /** A run without any verified answer proves nothing, and so does not pass. */
@@ -20,11 +25,12 @@ public record VerificationReport(
     public String formatReport() {
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
-                "Checked %,d accepted queries (%,d resumed), %,d answers in full and %,d pod requests%n",
+                "Checked %,d accepted queries (%,d resumed), %,d answers in full and %,d pod requests, allowing for %,d ms of clock skew%n",
                 acceptedCount,
                 resumedCount,
                 answerCount,
-                podRequestCount));
+                podRequestCount,
+                clockSkewMillis));
         for (Check check : Check.values()) {
             List<Violation> found = violations.stream()
                     .filter(violation -> violation.check() == check)

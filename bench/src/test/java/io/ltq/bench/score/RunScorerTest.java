@@ -126,7 +126,8 @@ class RunScorerTest {
                     index,
                     2,
                     counters,
-                    new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of())));
+                    new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of()),
+                    null));
         }
     }
 

@@ -18,7 +18,10 @@ public final class HealthEndpoints {
     }
 
     public void addRoutes(Router router) {
-        router.get("/healthz").handler(ApiCall.createHandler(HealthEndpoints::sendOk));
+        router.get("/healthz").handler(ApiCall.createHandler(call -> {
+            call.getResponse().putHeader("Ltq-Time", Long.toString(System.currentTimeMillis()));
+            return sendOk(call);
+        }));
         router.get("/readyz").handler(ApiCall.createHandler(call -> {
             readiness.requireReady();
             return sendOk(call);
