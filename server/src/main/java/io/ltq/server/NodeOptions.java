@@ -36,7 +36,8 @@ public final class NodeOptions {
             names = "--audience",
             paramLabel = "AUD",
             split = ",",
-            description = "Accept only tokens whose aud claim names one of these audiences.")
+            description =
+                    "Accept only tokens whose aud claim names one of these (default: ltq, solid or no aud claim; any from a plain HTTP issuer).")
     List<String> audiences = new ArrayList<>();
 
     @Option(

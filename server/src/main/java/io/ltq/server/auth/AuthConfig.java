@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Who may call the API.
  *
  * @param issuers the trusted OpenID issuers; without any, every query is anonymous
- * @param audiences a token must name one of these in {@code aud}; empty for no check
+ * @param audiences a token must name one of these in {@code aud}; empty for the default of {@link #acceptsAudience}
  * @param operators users, as {@code "ISSUER SUBJECT"}, who may call the operator endpoints
  * @param operatorToken a static bearer token for the operator endpoints
  */
@@ -19,6 +19,7 @@ public record AuthConfig(
         List<String> operators,
         @Nullable String operatorToken) {
     private static final int MIN_OPERATOR_TOKEN_LENGTH = 16;
+    private static final List<String> DEFAULT_AUDIENCES = List.of("ltq", "solid");
 
     public AuthConfig {
         for (String issuer : issuers) {
@@ -36,6 +37,24 @@ public record AuthConfig(
             throw new IllegalArgumentException("the operator token must have at least " + MIN_OPERATOR_TOKEN_LENGTH
                     + " characters, got " + operatorToken.length());
         }
+    }
+
+    /**
+     * Returns whether a token of {@code issuer} with {@code tokenAudiences} is meant for this service. By default it is
+     * unless it names only other services. OpenID Connect requires HTTPS of a production issuer, so one on plain HTTP is
+     * taken for a test issuer, whose audiences are arbitrary.
+     */
+    boolean acceptsAudience(String issuer, List<String> tokenAudiences) {
+        if (!audiences.isEmpty()) {
+            return audiences.stream().anyMatch(tokenAudiences::contains);
+        }
+        return tokenAudiences.isEmpty()
+                || DEFAULT_AUDIENCES.stream().anyMatch(tokenAudiences::contains)
+                || acceptsAnyAudience(issuer);
+    }
+
+    boolean acceptsAnyAudience(String issuer) {
+        return audiences.isEmpty() && issuer.startsWith("http://");
     }
 
     @Override

@@ -25,14 +25,17 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Verifies JWTs against the keys of the trusted issuers and caches the result. Thread-safe; no method blocks. */
 final class TokenVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TokenVerifier.class);
+
     /** Bounds how long a token outlives the removal of its signing key from the cached key set. */
     private static final Duration CACHE_LIFETIME = Duration.ofMinutes(5);
 
@@ -45,7 +48,7 @@ final class TokenVerifier {
 
     private final Map<String, IssuerKeys> keysByIssuer = new HashMap<>();
     private final Optional<Provider> nativeProvider = NativeCrypto.findProvider();
-    private final List<String> audiences;
+    private final AuthConfig config;
     private final Executor workers;
     private final TimeSource time;
     private final Cache<String, VerifiedToken> verifiedTokens;
@@ -53,7 +56,7 @@ final class TokenVerifier {
     TokenVerifier(AuthConfig config, Executor workers, TimeSource time) {
         this.workers = workers;
         this.time = time;
-        audiences = config.audiences();
+        this.config = config;
         verifiedTokens = Caffeine.newBuilder()
                 .ticker(time::getNanos)
                 .executor(workers)
@@ -67,6 +70,9 @@ final class TokenVerifier {
                 .followRedirects(HttpClient.Redirect.NORMAL)
                 .build();
         for (String issuer : config.issuers()) {
+            if (config.acceptsAnyAudience(issuer)) {
+                LOGGER.warn("Accepting tokens for any audience from the plain HTTP issuer {}; set --audience", issuer);
+            }
             keysByIssuer
                     .computeIfAbsent(normalizeIssuer(issuer), name -> new IssuerKeys(name, client, time))
                     .refreshKeys();
@@ -136,8 +142,9 @@ final class TokenVerifier {
             throw createRejection(
                     "is bound to a key (cnf claim), so it is no bearer token; pass it as a podCredential of type dpop");
         }
-        if (!audiences.isEmpty() && audiences.stream().noneMatch(claims.getAudience()::contains)) {
-            throw createRejection("has no aud claim among " + audiences);
+        if (!config.acceptsAudience(claims.getIssuer(), claims.getAudience())) {
+            throw createRejection(
+                    "has no aud claim that names this service; the node option --audience sets the accepted values");
         }
         String webId = claims.getStringClaim("webid");
         String subject = webId != null ? webId : claims.getSubject();

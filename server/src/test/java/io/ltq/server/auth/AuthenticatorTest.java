@@ -13,8 +13,11 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthenticatorTest {
     private static final String OPERATOR_TOKEN = "0123456789abcdef";
@@ -51,6 +54,25 @@ class AuthenticatorTest {
         assertRejected(issuer.signClaims(claims -> claims.subject(null)), "sub claim");
         assertRejected(issuer.signClaims(claims -> claims.audience("other")), "aud claim");
         assertRejected(issuer.signClaims(claims -> claims.claim("cnf", Map.of("jkt", "thumbprint"))), "bound to a key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://id.example, , , true",
+        "https://id.example, , solid, true",
+        "https://id.example, , mail ltq, true",
+        "https://id.example, , mail, false",
+        "https://id.example, mail, mail, true",
+        "https://id.example, mail, solid, false",
+        "https://id.example, mail, , false",
+        "http://id.example, , mail, true",
+        "http://id.example, ltq, mail, false"
+    })
+    void acceptsOnlyAudiencesOfThisService(
+            String issuerUrl, @Nullable String configuredAudiences, @Nullable String tokenAudiences, boolean expected) {
+        AuthConfig config = new AuthConfig(List.of(issuerUrl), splitWords(configuredAudiences), false, List.of(), null);
+        assertThat(config.acceptsAudience(issuerUrl, splitWords(tokenAudiences)))
+                .isEqualTo(expected);
     }
 
     @Test
@@ -128,6 +150,10 @@ class AuthenticatorTest {
                 authenticator.authenticateOperator("Bearer " + issuer.mintToken("alice")),
                 ErrorCode.FORBIDDEN,
                 "operator");
+    }
+
+    private static List<String> splitWords(@Nullable String text) {
+        return text == null ? List.of() : List.of(text.split(" "));
     }
 
     private String getUser(String token) {
