@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.server.ApiClient.Reply;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFLanguages;
+import org.apache.jena.riot.RDFParser;
 import org.apache.jena.sparql.exec.QueryExec;
 import org.apache.jena.sparql.exec.http.QueryExecHTTP;
 import org.apache.jena.sparql.exec.http.QuerySendMode;
+import org.apache.jena.sparql.resultset.ResultsReader;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SparqlProtocolTest {
     private static final String PATTERN = "{ <" + FakePods.ORIGIN + "3> <" + FakePods.ORIGIN + "value> ?value }";
     private static final String SELECT = "SELECT ?value " + PATTERN + " ORDER BY ?value";
-    private static final String SELECT_PATH = "/sparql?query=" + URLEncoder.encode(SELECT, StandardCharsets.UTF_8);
+    private static final String SELECT_PATH = formatPath(SELECT);
 
     @AutoClose
     private static final TestCluster CLUSTER = new TestCluster();
@@ -80,6 +87,50 @@ class SparqlProtocolTest {
                 .isEqualTo("deadline");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"application/sparql-results+json", "application/sparql-results+xml"})
+    void marksPartialSolutionsInABodyThatJenaParses(String mediaType) {
+        Lang language = RDFLanguages.contentTypeToLang(mediaType);
+        ResultsReader reader = ResultsReader.create().lang(language).build();
+
+        assertThat(reader.readRowSet(fetchMarkedBody(SELECT, mediaType)).stream())
+                .hasSize(3);
+        assertThat(reader.readAny(fetchMarkedBody("ASK { ?s ?p 7 }", mediaType)).getBooleanResult())
+                .isFalse();
+        assertThat(CLIENT.get(SELECT_PATH, "Accept", mediaType).body()).doesNotContain("partial");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "text/turtle",
+                "application/n-triples",
+                "application/n-quads",
+                "application/trig",
+                "application/rdf+xml"
+            })
+    void marksAPartialGraphInABodyThatJenaParses(String mediaType) {
+        Map.of(PATTERN, 3, "{ ?s ?p 7 }", 0).forEach((pattern, expectedSize) -> {
+            InputStream body = fetchMarkedBody("CONSTRUCT WHERE " + pattern, mediaType);
+            assertThat(RDFParser.source(body)
+                            .lang(RDFLanguages.contentTypeToLang(mediaType))
+                            .toGraph()
+                            .size())
+                    .isEqualTo(expectedSize);
+        });
+    }
+
+    @Test
+    void escapesFormulasOnlyInCsv() {
+        String path = formatPath("SELECT ?cell { VALUES ?cell { '=1+1' '@SUM(A1)' -5 'a=b' } }") + "&seed="
+                + FakePods.ORIGIN + "1";
+
+        assertThat(CLIENT.get(path, "Accept", "text/csv").body().lines())
+                .containsExactlyInAnyOrder("cell", "'=1+1", "'@SUM(A1)", "-5", "a=b");
+        assertThat(CLIENT.get(path, "Accept", "text/tab-separated-values").body())
+                .contains("\"=1+1\"");
+    }
+
     @Test
     void streamsALargeResultInThePreferredFormat() {
         Reply reply = CLIENT.send(
@@ -112,6 +163,19 @@ class SparqlProtocolTest {
                 .assertProblem(ErrorCode.UNSUPPORTED_QUERY, "Update");
         CLIENT.send("POST", "/sparql", "query=%zz", "Content-Type", "application/x-www-form-urlencoded")
                 .assertProblem(ErrorCode.INVALID_REQUEST, "percent-encoding");
+    }
+
+    /** Returns the answer over the document {@code /3}, which is partial because a second seed exceeds the budget. */
+    private static InputStream fetchMarkedBody(String query, String mediaType) {
+        String parameters = "&rule=none&maxDocuments=1&seed=" + FakePods.ORIGIN + "3&seed=" + FakePods.ORIGIN + "4";
+        String body =
+                CLIENT.get(formatPath(query) + parameters, "Accept", mediaType).body();
+        assertThat(body).containsAnyOf("\"ltqStatus\": \"partial\"", "Ltq-Status: partial");
+        return new ByteArrayInputStream(body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String formatPath(String query) {
+        return "/sparql?query=" + URLEncoder.encode(query, StandardCharsets.UTF_8);
     }
 
     private static QueryExec createExecution(String query, String mediaType, QuerySendMode mode) {

@@ -5,13 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryForm;
-import io.ltq.api.RdfTerm;
 import io.ltq.server.sparql.ResultWriter;
+import io.ltq.server.sparql.SpreadsheetFormulas;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sys.JenaSystem;
@@ -33,9 +30,6 @@ public enum OutputFormat {
     TURTLE,
     NTRIPLES;
 
-    /** Matches the start of what a spreadsheet would evaluate; a signed number is not a formula. */
-    private static final Pattern FORMULA_START = Pattern.compile("(?![+-][\\d.]+([eE][+-]?\\d+)?\\z)\\s*[=+@-]");
-
     public ResultPrinter createPrinter(QueryEvent.Accepted accepted, PrintStream output) {
         if (this == NDJSON) {
             return event -> output.println(Terminal.escapeForStandardOutput(
@@ -52,25 +46,17 @@ public enum OutputFormat {
         return event -> {
             if (event instanceof QueryEvent.Row row) {
                 rows.addRow(row);
-            } else if (event instanceof QueryEvent.End) {
+            } else if (event instanceof QueryEvent.End end) {
                 ByteArrayOutputStream results = new ByteArrayOutputStream();
                 ResultWriter.writeResults(
                         accepted,
-                        this == CSV ? rows.streamRows().map(OutputFormat::quoteFormulas) : rows.streamRows(),
+                        end.status(),
+                        this == CSV ? rows.streamRows().map(SpreadsheetFormulas::escapeRow) : rows.streamRows(),
                         language,
                         results);
                 output.print(Terminal.escapeForStandardOutput(results.toString(UTF_8)));
             }
         };
-    }
-
-    private static Map<String, RdfTerm> quoteFormulas(Map<String, RdfTerm> row) {
-        Map<String, RdfTerm> quotedRow = new HashMap<>(row);
-        quotedRow.replaceAll(
-                (variable, term) -> FORMULA_START.matcher(term.value()).lookingAt()
-                        ? RdfTerm.ofLiteral("'" + term.value(), null, null)
-                        : term);
-        return quotedRow;
     }
 
     private Lang selectResultLanguage() {

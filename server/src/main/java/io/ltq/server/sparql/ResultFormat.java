@@ -3,10 +3,12 @@ package io.ltq.server.sparql;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryForm;
+import io.ltq.api.RdfTerm;
 import io.ltq.server.http.ContentNegotiation;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.resultset.ResultSetLang;
 
@@ -56,6 +58,10 @@ enum ResultFormat {
 
     String getContentType() {
         return mediaType.startsWith("text/") ? mediaType + "; charset=utf-8" : mediaType;
+    }
+
+    Map<String, RdfTerm> escapeRow(Map<String, RdfTerm> row) {
+        return this == CSV ? SpreadsheetFormulas.escapeRow(row) : row;
     }
 
     Lang getLanguage() {

@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import io.ltq.api.Completeness;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
@@ -23,8 +24,24 @@ import org.apache.jena.sparql.resultset.ResultsWriter;
 public final class ResultWriter {
     private ResultWriter() {}
 
-    /** Writes {@code rows} in {@code language}: a result set format for SELECT and ASK, else an RDF format. */
+    /**
+     * Writes {@code rows} in {@code language}: a result set format for SELECT and ASK, else an RDF format. A partial
+     * {@code status} is marked where the format allows it.
+     */
     public static void writeResults(
+            QueryEvent.Accepted accepted,
+            Completeness status,
+            Stream<Map<String, RdfTerm>> rows,
+            Lang language,
+            OutputStream output) {
+        writeRows(
+                accepted,
+                rows,
+                language,
+                status == Completeness.PARTIAL ? PartialMarker.wrapOutput(output, language) : output);
+    }
+
+    private static void writeRows(
             QueryEvent.Accepted accepted, Stream<Map<String, RdfTerm>> rows, Lang language, OutputStream output) {
         switch (accepted.form()) {
             case ASK ->

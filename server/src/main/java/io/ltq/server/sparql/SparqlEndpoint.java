@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
@@ -88,7 +89,8 @@ public final class SparqlEndpoint {
             throw new LtqException(ErrorCode.UNAVAILABLE, "the query was interrupted; send it again, to any node");
         }
         response.putHeader(QUERY_ID_HEADER, query.getAccepted().id());
-        response.putHeader(STATUS_HEADER, QueryViews.requireEnd(query).status().getWireName())
+        Completeness status = QueryViews.requireEnd(query).status();
+        response.putHeader(STATUS_HEADER, status.getWireName())
                 .putHeader(
                         "Link",
                         "<" + QueryEndpoints.formatQueryPath(query)
@@ -99,7 +101,9 @@ public final class SparqlEndpoint {
                         () -> {
                             ResultWriter.writeResults(
                                     query.getAccepted(),
-                                    QueryViews.streamRows(query, 0, Integer.MAX_VALUE),
+                                    status,
+                                    QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
+                                            .map(format::escapeRow),
                                     format.getLanguage(),
                                     output);
                             return output.getLastChunk();

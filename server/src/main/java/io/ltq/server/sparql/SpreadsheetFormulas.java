@@ -1,0 +1,25 @@
+package io.ltq.server.sparql;
+
+import io.ltq.api.RdfTerm;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Keeps text from pods from being evaluated when a spreadsheet opens a CSV result. */
+public final class SpreadsheetFormulas {
+    /** Matches the start of a formula, also in full-width characters. A signed number is not a formula. */
+    private static final Pattern FORMULA_START =
+            Pattern.compile("(?![+-][\\d.]+([eE][+-]?\\d+)?\\z)\\s*[-=+@\\uFF0D\\uFF1D\\uFF0B\\uFF20]");
+
+    private SpreadsheetFormulas() {}
+
+    /** Returns {@code row} with an apostrophe before each value that is a formula. */
+    public static Map<String, RdfTerm> escapeRow(Map<String, RdfTerm> row) {
+        Map<String, RdfTerm> escapedRow = new HashMap<>(row);
+        escapedRow.replaceAll(
+                (variable, term) -> FORMULA_START.matcher(term.value()).lookingAt()
+                        ? RdfTerm.ofLiteral("'" + term.value(), null, null)
+                        : term);
+        return escapedRow;
+    }
+}
