@@ -12,6 +12,7 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
 import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.OverloadCompensator;
 import io.ltq.server.auth.Authenticator;
@@ -29,17 +30,15 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
@@ -71,7 +70,7 @@ final class Node implements AutoCloseable {
     private final QueryService queryService;
 
     /** Peers ask for the load before the rest of the node exists. */
-    private volatile Supplier<LoadReport> loadSource = () -> LoadReport.NOT_READY;
+    private volatile Supplier<byte[]> loadSource = LoadReport::encodeNotReady;
 
     private Node(NodeConfig config, ResourceStack resources) throws IOException {
         this.config = config;
@@ -96,20 +95,13 @@ final class Node implements AutoCloseable {
                 config.api().certificates(),
                 options.cluster.getMaxFlushInterval());
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
-                peerConfig,
-                membership,
-                podFetcher::openSession,
-                () -> ByteBuffer.allocate(Long.BYTES)
-                        .putLong(loadSource.get().encodeBits())
-                        .array(),
-                group,
-                time));
+                peerConfig, membership, podFetcher::openSession, () -> loadSource.get(), group, time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
         engine = new QueryEngine(
                 EngineConfig.DEFAULT,
                 new OverloadCompensator(fetcher, this::getOverloadNanos),
                 time,
-                group::next,
+                this::selectEventLoop,
                 parsers);
 
         LOG.info(
@@ -120,7 +112,7 @@ final class Node implements AutoCloseable {
         awaitConnection(curator);
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
         readiness = new Readiness(membership, logStore::isReady);
-        admission = resources.addResource(createAdmission(group, options.targetUtilization, engine, fetcher));
+        admission = resources.addResource(createAdmission(group, config.admission(), engine, fetcher));
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,
@@ -137,7 +129,7 @@ final class Node implements AutoCloseable {
 
         awaitStartup(CompletableFuture.allOf(joined, warmedUp));
         startApi(metrics.getRegistry());
-        loadSource = () -> readiness.isReady() ? admission.getLoadReport() : LoadReport.NOT_READY;
+        loadSource = () -> readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
         LOG.info(
                 "Serving the API: node_id={} url={}",
                 config.self().nodeId(),
@@ -209,6 +201,10 @@ final class Node implements AutoCloseable {
                 .andThen(new StaticResources()::addRoutes));
     }
 
+    private ScheduledExecutorService selectEventLoop() {
+        return admission.selectEventLoop();
+    }
+
     private long getOverloadNanos() {
         return admission.getOverloadNanos();
     }
@@ -224,19 +220,14 @@ final class Node implements AutoCloseable {
     }
 
     private static AdmissionController createAdmission(
-            EventLoopGroup group, double targetUtilization, QueryEngine engine, ClusterFetcher fetcher) {
+            EventLoopGroup group, AdmissionTargets targets, QueryEngine engine, ClusterFetcher fetcher) {
         List<EventExecutor> eventLoops =
                 StreamSupport.stream(group.spliterator(), false).toList();
         return new AdmissionController(
                 eventLoops,
-                targetUtilization,
+                targets,
                 () -> (double) engine.getStatistics().getRetainedBytes() / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
-                () -> fetcher.getPeerLoads().entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey,
-                                entry -> LoadReport.decodeBits(
-                                        ByteBuffer.wrap(entry.getValue().report())
-                                                .getLong()))));
+                fetcher::getPeerLoads);
     }
 
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */

@@ -150,7 +150,14 @@ public final class NodeCommand implements Callable<Integer> {
                 logCopyCount,
                 options.retention,
                 certificates);
-        return new NodeConfig(self, String.join(",", coordinators), api, options.toAuthConfig(), log, options);
+        return new NodeConfig(
+                self,
+                String.join(",", coordinators),
+                api,
+                options.toAuthConfig(),
+                log,
+                options.toAdmissionTargets(),
+                options);
     }
 
     private Member createMember(ApiConfig api) {

@@ -2,6 +2,7 @@ package io.ltq.server;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
+import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.auth.AuthConfig;
 
 /**
@@ -11,11 +12,10 @@ import io.ltq.server.auth.AuthConfig;
  * @param options the settings that all nodes share
  */
 record NodeConfig(
-        Member self, String coordinators, ApiConfig api, AuthConfig auth, LogStoreConfig log, NodeOptions options) {
-    NodeConfig {
-        if (!(options.targetUtilization > 0 && options.targetUtilization <= 1)) {
-            throw new IllegalArgumentException(
-                    "--target-utilization must be in (0, 1], got " + options.targetUtilization);
-        }
-    }
-}
+        Member self,
+        String coordinators,
+        ApiConfig api,
+        AuthConfig auth,
+        LogStoreConfig log,
+        AdmissionTargets admission,
+        NodeOptions options) {}

@@ -79,7 +79,21 @@ final class NodeMetrics implements AutoCloseable {
                 "From 1 on, new queries are refused",
                 () -> admission.getLoadReport().pressure());
         addGauge(
-                "ltq.admission.capacity", "Estimated documents per second at full utilization", admission::getCapacity);
+                "ltq.admission.capacity",
+                "Documents per second and node that the cluster admits at most",
+                admission::getRateLimit);
+        addGauge(
+                "ltq.admission.delay.seconds",
+                "Queueing delay on this node, without short pauses",
+                () -> admission.getLoadReport().delaySeconds());
+        addGauge(
+                "ltq.admission.cluster.delay.seconds",
+                "Mean queueing delay of all nodes, which admission holds below --target-delay",
+                admission::getClusterDelaySeconds);
+        addGauge(
+                "ltq.peer.delay.seconds",
+                "Mean queueing delay of batches from other nodes",
+                admission::getPathDelaySeconds);
         addGauge("ltq.event.loop.lag.seconds", "Mean wait of a task for an event loop", admission::getLagSeconds);
     }
 

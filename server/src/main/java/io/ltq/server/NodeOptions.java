@@ -3,6 +3,7 @@ package io.ltq.server;
 import io.ltq.cluster.ClusterOptions;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.fetch.FetchOptions;
+import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.auth.AuthConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +86,14 @@ public final class NodeOptions {
             names = "--target-utilization",
             paramLabel = "SHARE",
             description = "The share of the CPU that admitted queries may use on average (default: 0.9).")
-    double targetUtilization = 0.9;
+    double targetUtilization = AdmissionTargets.DEFAULT.utilization();
+
+    @Option(
+            names = "--target-delay",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "The mean queueing delay inside the cluster that admitted queries may cause (default: 10ms).")
+    Duration targetDelay = AdmissionTargets.DEFAULT.delay();
 
     /** Returns the arguments that give a node these options, in any working directory. */
     public List<String> toArguments() {
@@ -100,6 +108,10 @@ public final class NodeOptions {
             }
         }
         return arguments;
+    }
+
+    AdmissionTargets toAdmissionTargets() {
+        return new AdmissionTargets(targetUtilization, targetDelay);
     }
 
     AuthConfig toAuthConfig() {

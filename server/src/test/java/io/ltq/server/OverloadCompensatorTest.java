@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadCompensatorTest {
     @Test
-    void reportsOverloadSinceTheSessionOpenedUpToTwiceTheTimeout() {
+    void reportsOverloadSinceTheSessionOpenedHoweverLongItLasts() {
         AtomicLong overloadNanos = new AtomicLong(500);
         FetchContext context = new FetchContext("alice", null, 0, 100, 1, 0);
         try (FetchSession session = new OverloadCompensator(new FakePods(), overloadNanos::get)
@@ -18,7 +18,7 @@ class OverloadCompensatorTest {
             overloadNanos.addAndGet(30);
             assertThat(session.getFaultDelayNanos()).isEqualTo(30);
             overloadNanos.addAndGet(1_000);
-            assertThat(session.getFaultDelayNanos()).isEqualTo(200);
+            assertThat(session.getFaultDelayNanos()).isEqualTo(1_030);
         }
     }
 }

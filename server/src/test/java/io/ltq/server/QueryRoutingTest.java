@@ -10,6 +10,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.ApiClient.Reply;
@@ -216,8 +217,9 @@ class QueryRoutingTest {
         cluster.membersWithoutMemory.add(executor.member());
         await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() != 201)
                 .assertProblem(ErrorCode.BUSY, "retry");
-        cluster.peerLoads.put(peer.member(), new LoadReport(0, 0));
-        String path = executor.client().runQuery(selectValues("1")).getHeader("Location");
+        cluster.peerLoads.put(peer.member(), new PeerLoad(new LoadReport(0, 0, 0, 0, 0).encodeBytes(), 0));
+        String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
+                .getHeader("Location");
         assertThat(executor.client().get(path).getJson().path("node").asText())
                 .isEqualTo(peer.member().nodeId());
         OpenStream interrupted = peer.client().startHeldQuery(null);
@@ -227,6 +229,16 @@ class QueryRoutingTest {
         cluster.pods.releaseHeldDocument();
         assertLastRowAndEnd(resume.join());
         running.awaitEvent("end");
+    }
+
+    @Test
+    void answersBusyBeforeVerifyingTheTokenOrParsingTheBody() {
+        executor.client().startHeldQuery(null);
+        ApiClient unverified = executor.client().withToken("malformed");
+        unverified.send("POST", "/v1/queries", "{").assertProblem(ErrorCode.INVALID_TOKEN, "JWT");
+        cluster.membersWithoutMemory.add(executor.member());
+        await().until(() -> unverified.send("POST", "/v1/queries", "{"), reply -> reply.status() != 401)
+                .assertProblem(ErrorCode.BUSY, "retry");
     }
 
     @Test

@@ -3,11 +3,12 @@ package io.ltq.server;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.admission.AdmissionController;
-import io.ltq.server.admission.LoadReport;
+import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -39,7 +39,7 @@ final class TestCluster implements AutoCloseable {
     final FakePods pods = new FakePods();
     final OffsetClock clock = new OffsetClock();
     final List<Member> members = new CopyOnWriteArrayList<>();
-    final Map<Member, LoadReport> peerLoads = new ConcurrentHashMap<>();
+    final Map<Member, PeerLoad> peerLoads = new ConcurrentHashMap<>();
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
@@ -57,9 +57,11 @@ final class TestCluster implements AutoCloseable {
         ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(loop::shutdownNow);
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, pods, TimeSource.SYSTEM, () -> loop, loop);
+        ScheduledExecutorService idleLoop = Executors.newSingleThreadScheduledExecutor();
+        resources.<AutoCloseable>addResource(idleLoop::shutdownNow);
         AdmissionController admission = resources.addResource(new AdmissionController(
-                List.<Executor>of(Runnable::run),
-                0.9,
+                List.of(idleLoop),
+                AdmissionTargets.DEFAULT,
                 () -> membersWithoutMemory.contains(self) ? 1 : 0,
                 () -> peerLoads));
         MeterRegistry registry = new SimpleMeterRegistry();

@@ -5,17 +5,17 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.QueryHandle;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class AdmissionController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
     private static final long PROBE_INTERVAL_MILLIS = 10;
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
-    private static final double OVERLOAD_UTILIZATION = 0.85;
+    private static final double GAUGE_AVERAGING_SECONDS = 2;
 
     /** A query that left only this share of its documents unfinished still shows the size of its template. */
     private static final double MAX_STRAGGLER_SHARE = 0.1;
@@ -45,7 +45,7 @@ public final class AdmissionController implements AutoCloseable {
             runningQueries.put(ticket, query);
             query.getStopFuture().thenRun(() -> {
                 runningQueries.remove(ticket);
-                recordProgress(ticket, query);
+                policy.recordUsage(ticket, QueryUsage.measureQuery(query));
                 policy.releaseTicket(ticket, isTruncated(query));
             });
         }
@@ -56,67 +56,80 @@ public final class AdmissionController implements AutoCloseable {
         }
     }
 
+    private record Peer(Member member, LoadReport report) {}
+
     private final AdmissionPolicy policy;
-    private final LoadMonitor monitor;
+    private final PeerSelector peerSelector;
+    private final EventLoopBalancer eventLoops;
+    private final CpuMonitor cpu;
+    private final OverloadClock overloadClock = new OverloadClock();
     private final DoubleSupplier memoryUtilization;
-    private final Supplier<Map<Member, LoadReport>> peerLoads;
+    private final Supplier<Map<Member, PeerLoad>> peerLoads;
     private final Map<AdmissionPolicy.Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
-    private final int coreCount;
-    private final AtomicLong overloadNanos = new AtomicLong();
+    private final MovingAverage meanLagSeconds = new MovingAverage(GAUGE_AVERAGING_SECONDS, 0);
+    private final MovingAverage meanPathDelaySeconds = new MovingAverage(GAUGE_AVERAGING_SECONDS, 0);
+    private volatile List<Peer> readyPeers = List.of();
     private long lastSampleNanos = System.nanoTime();
 
     /**
      * Starts sampling.
      *
-     * @param eventLoops the loops that run queries and fetches, one per core
+     * @param eventLoops the loops that run queries and fetches
      * @param memoryUtilization the used share of the memory for running queries
      */
     public AdmissionController(
-            List<? extends Executor> eventLoops,
-            double targetUtilization,
+            List<? extends ScheduledExecutorService> eventLoops,
+            AdmissionTargets targets,
             DoubleSupplier memoryUtilization,
-            Supplier<Map<Member, LoadReport>> peerLoads) {
+            Supplier<Map<Member, PeerLoad>> peerLoads) {
+        this.eventLoops = new EventLoopBalancer(eventLoops, System::nanoTime);
         this.memoryUtilization = memoryUtilization;
         this.peerLoads = peerLoads;
-        coreCount = eventLoops.size();
-        policy = new AdmissionPolicy(coreCount, targetUtilization);
-        monitor = new LoadMonitor(eventLoops);
-        sampler.scheduleWithFixedDelay(monitor::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        policy = new AdmissionPolicy(coreCount, targets);
+        peerSelector = new PeerSelector(targets);
+        cpu = new CpuMonitor(coreCount);
+        sampler.scheduleWithFixedDelay(this.eventLoops::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
-                this::takeSample, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                this::runSampler, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Returns whether the first queries like {@code request} have started too recently to predict its cost. */
-    public boolean isAwaitingEstimate(QueryRequest request) {
-        return policy.isAwaitingEstimate(QueryTemplate.computeHash(request));
+    /**
+     * Returns whether a new query is refused whoever sends it and whatever it costs, because neither this node nor, if
+     * {@code mayForward}, a peer has room.
+     */
+    public boolean isFull(boolean mayForward) {
+        return !policy.hasRoom(Priority.NORMAL) && (!mayForward || policy.isClusterSaturated(Priority.NORMAL));
     }
 
-    /** Returns a permit, or null if this node has no room. {@code client} is the unit of fairness. */
-    public @Nullable Permit tryAdmitQuery(String client, QueryRequest request) {
-        AdmissionPolicy.Ticket ticket =
-                policy.tryAdmitQuery(client, QueryTemplate.computeHash(request), request.maxDocuments());
+    /** Returns a peer that should run {@code submission} instead of this node, or null. */
+    public @Nullable Member findLessLoadedPeer(Submission submission) {
+        Peer peer = peerSelector.selectPeer(
+                policy, policy.getPriority(submission), readyPeers, Peer::report, ThreadLocalRandom.current());
+        return peer == null ? null : peer.member();
+    }
+
+    /** Returns whether the first queries like {@code submission} have started too recently to predict its cost. */
+    public boolean isAwaitingEstimate(Submission submission) {
+        return policy.isAwaitingEstimate(submission);
+    }
+
+    /** Returns a permit, or null if this node has no room. */
+    public @Nullable Permit tryAdmitQuery(Submission submission) {
+        AdmissionPolicy.Ticket ticket = policy.tryAdmitQuery(submission);
         return ticket == null ? null : new Permit(ticket);
     }
 
     /** Returns a permit whatever the load, for a query that the cluster has already accepted. */
-    public Permit admitResumedQuery(String client, QueryRequest request) {
-        return new Permit(policy.admitQuery(client, QueryTemplate.computeHash(request), request.maxDocuments()));
+    public Permit admitResumedQuery(String user, QueryRequest request) {
+        return new Permit(policy.admitQuery(Submission.of(user, request)));
     }
 
-    /** Returns a peer that should run the next query, or null. It is a random one: all would pick the least loaded. */
-    public @Nullable Member findLessLoadedPeer() {
-        LoadReport load = getLoadReport();
-        double pressureLimit = policy.getPeerPressureLimit();
-        List<Member> candidates = peerLoads.get().entrySet().stream()
-                .filter(entry -> entry.getValue().pressure() < pressureLimit
-                        || entry.getValue().hasMuchMoreIdleCpuThan(load))
-                .map(Map.Entry::getKey)
-                .toList();
-        return candidates.isEmpty()
-                ? null
-                : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    /** Returns the event loop on which the next query should run. */
+    public ScheduledExecutorService selectEventLoop() {
+        return eventLoops.selectEventLoop();
     }
 
     public boolean hasPeerReports() {
@@ -129,21 +142,29 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     public LoadReport getLoadReport() {
-        return new LoadReport((float) monitor.getUtilization(), (float) policy.getPressure());
+        return policy.createReport();
     }
 
-    /** Returns the total time for which queries competed for a saturated CPU, here or on the peers. */
+    /** Returns the total time that a query running since this node's start would have lost to queues. */
     public long getOverloadNanos() {
-        return overloadNanos.get();
+        return overloadClock.getLostNanos();
     }
 
     public double getLagSeconds() {
-        return monitor.getLagSeconds();
+        return meanLagSeconds.getMean();
     }
 
-    /** Returns the estimated documents per second of this node's queries at full utilization. */
-    public double getCapacity() {
-        return policy.getCapacity();
+    public double getPathDelaySeconds() {
+        return meanPathDelaySeconds.getMean();
+    }
+
+    public double getClusterDelaySeconds() {
+        return policy.getClusterDelaySeconds();
+    }
+
+    /** Returns the cluster's limit in documents per second, divided by the number of nodes. */
+    public double getRateLimit() {
+        return policy.getRateLimit();
     }
 
     @Override
@@ -151,35 +172,60 @@ public final class AdmissionController implements AutoCloseable {
         sampler.shutdownNow();
     }
 
-    private void takeSample() {
+    private void runSampler() {
         try {
             long nowNanos = System.nanoTime();
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
-            monitor.takeSample(intervalSeconds);
-            // The map's lock orders each update before the release of its ticket.
-            runningQueries
-                    .keySet()
-                    .forEach(key -> runningQueries.computeIfPresent(key, (ticket, query) -> {
-                        recordProgress(ticket, query);
-                        return query;
-                    }));
-            // Most of a query's fetches run on other nodes, so their load limits this node's queries too.
-            double peerUtilization = peerLoads.get().values().stream()
-                    .mapToDouble(LoadReport::utilization)
-                    .average()
-                    .orElse(0);
-            double utilization = Math.max(monitor.getUtilization(), peerUtilization);
-            // Queries that each have a core to themselves are slow on their own account.
-            if (utilization > OVERLOAD_UTILIZATION && runningQueries.size() > coreCount) {
-                overloadNanos.addAndGet((long) (intervalSeconds * 1e9));
-            }
-            policy.recordSample(new LoadSample(
-                    intervalSeconds, utilization, monitor.getLagSeconds(), memoryUtilization.getAsDouble()));
+            sampleQueries();
+            sampleLoad(intervalSeconds);
         } catch (RuntimeException exception) {
             // An exception would cancel the periodic task, after which the backlog would never drain.
             LOG.error("Sampling the load failed", exception);
         }
+    }
+
+    private void sampleQueries() {
+        // The map's lock orders each update before the release of its ticket.
+        runningQueries
+                .keySet()
+                .forEach(key -> runningQueries.computeIfPresent(key, (ticket, query) -> {
+                    policy.recordUsage(ticket, QueryUsage.measureQuery(query));
+                    return query;
+                }));
+    }
+
+    private void sampleLoad(double intervalSeconds) {
+        Map<Member, PeerLoad> loads = peerLoads.get();
+        readyPeers = listReadyPeers(loads);
+        double lagSeconds = eventLoops.sampleLagSeconds(intervalSeconds);
+        double pathDelaySeconds = loads.values().stream()
+                        .mapToLong(PeerLoad::queueingDelayNanos)
+                        .average()
+                        .orElse(0)
+                / 1e9;
+        meanLagSeconds.addSample(lagSeconds, intervalSeconds);
+        meanPathDelaySeconds.addSample(pathDelaySeconds, intervalSeconds);
+        // The path delay includes the wait for the reading event loop, so the two are not added.
+        LoadSample sample = new LoadSample(
+                intervalSeconds,
+                cpu.sampleUtilization(intervalSeconds),
+                Math.max(lagSeconds, pathDelaySeconds),
+                memoryUtilization.getAsDouble());
+        policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
+        overloadClock.recordInterval(
+                intervalSeconds, Math.max(getLoadReport().delaySeconds(), getClusterDelaySeconds()));
+    }
+
+    private static List<Peer> listReadyPeers(Map<Member, PeerLoad> loads) {
+        List<Peer> peers = new ArrayList<>();
+        loads.forEach((member, load) -> {
+            LoadReport report = LoadReport.decodeBytes(load.report());
+            if (report != null) {
+                peers.add(new Peer(member, report));
+            }
+        });
+        return peers;
     }
 
     private static boolean isTruncated(QueryHandle query) {
@@ -189,15 +235,5 @@ public final class AdmissionController implements AutoCloseable {
         int unfinishedCount =
                 end.reasons().getOrDefault(Reason.CANCELLED, 0) + end.reasons().getOrDefault(Reason.DEADLINE, 0);
         return unfinishedCount > MAX_STRAGGLER_SHARE * end.counts().getOrDefault(Outcome.READ, 0);
-    }
-
-    private void recordProgress(AdmissionPolicy.Ticket ticket, QueryHandle query) {
-        QueryEvent.Progress progress = query.getProgress();
-        int settledCount = 0;
-        for (Map.Entry<Outcome, Integer> count : progress.counts().entrySet()) {
-            settledCount += count.getKey() == Outcome.SKIPPED ? 0 : count.getValue();
-        }
-        policy.recordProgress(ticket, settledCount, progress.documentsPending());
-        policy.recordCpuTime(ticket, query.getCpuNanos());
     }
 }

@@ -2,225 +2,192 @@ package io.ltq.server.admission;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether to accept a query, from samples alone: it has no clock, thread or I/O. Thread-safe.
  *
  * <p>An accepted query costs nothing at first and thousands of documents a second later, so measured load cannot stop
- * a burst. The policy is a leaky bucket of predicted work instead. Admission charges the expected document count of
- * the query's template, and the charge is corrected as the query grows and when it ends. The bucket drains at the
- * target share of the measured capacity. Event loop lag and memory are further limits, for costs that document counts
- * do not predict. The constants come from the simulations in journal/admission.md.
+ * a burst. Admission therefore charges the expected work of the query's template to the {@link WorkBacklog}, and
+ * corrects the charge later. The backlog drains at the limit of the {@link RateController}, and a query is refused
+ * while it fills the bucket. The constants come from the simulations in journal/admission.md.
  */
 final class AdmissionPolicy {
-    /** The size of the bucket, in seconds of capacity. */
-    private static final double BURST_SECONDS = 2.25;
+    /** The bucket of a single node, in seconds of its rate limit. Nodes pool their buckets, so each needs less. */
+    private static final double SINGLE_NODE_BUCKET_SECONDS = 3;
 
-    private static final double MIN_BURST_SHARE = 0.2;
+    private static final double MIN_BUCKET_SECONDS = 0.9;
 
-    /** The bucket shrinks as lag approaches this, because a node whose tasks already queue has no room for a burst. */
-    private static final double QUEUEING_LAG_SECONDS = 0.025;
+    /** Keeps the low rate limit of a cold JVM from refusing a few simultaneous queries. */
+    private static final double MIN_BUCKET_DOCUMENTS_PER_SECOND = 30_000;
 
-    /** Sustained overload lowers the target by up to this share: latency suffers at a utilization that suits a peak. */
-    private static final double OVERLOAD_HEADROOM = 0.15;
+    /** The buckets act as one, so their mean fills this far only if the whole cluster exceeds its limit. */
+    private static final double SATURATED_PRESSURE = 0.6;
 
-    private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
-    private static final double MAX_LAG_SECONDS = 0.3;
+    /** A collection pause affects two or three samples, which the median of this many ignores. */
+    private static final int DELAY_SAMPLE_COUNT = 9;
+
+    private static final double AVERAGING_SECONDS = 0.5;
+    private static final double MAX_DELAY_SECONDS = 0.3;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
-
-    /** The fixed cost of compiling, logging and streaming a query, in documents. */
-    private static final int QUERY_OVERHEAD = 20;
-
-    /** A query's CPU time beyond this per document is computation. Traversal stays below it even on a cold JVM. */
-    private static final double MAX_TRAVERSAL_NANOS_PER_DOCUMENT = 1e6;
-
-    /** Converts computation to documents, at the initial capacity estimate; see journal/independent-check.md. */
-    private static final double COMPUTATION_NANOS_PER_DOCUMENT = 50e3;
-
-    /** A user with more than this share of the running work is refused from {@link #HEAVY_USER_PRESSURE} on. */
-    private static final double HEAVY_USER_SHARE = 0.25;
-
-    private static final double HEAVY_USER_PRESSURE = 2.0 / 3;
-
-    /** Pressure below this is no reason to move a query to another node. */
-    static final double BALANCING_PRESSURE = 0.25;
-
-    /** A peer's report is slightly old and other nodes read it too, so it must show much less pressure than here. */
-    private static final double PEER_PRESSURE_RATIO = 0.5;
-
+    private static final double MAX_LOW_PRIORITY_MEMORY_UTILIZATION = 0.5;
+    private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
     private static final int MAX_TEMPLATE_COUNT = 10_000;
 
     /** One admitted query. Its fields are guarded by the policy's lock. */
     static final class Ticket {
-        private final UserLoad user;
+        private final Submission submission;
+        private final Priority priority;
         private final QueryTemplate template;
-        private final int maxDocuments;
-        private final boolean provisional;
-        private final double expectedDocumentCount;
         private final double admittedAtSeconds;
-        private int settledDocumentCount;
-        private int knownDocumentCount;
-        private double computation;
+        private QueryUsage usage = QueryUsage.NONE;
         private double charge;
 
-        private Ticket(UserLoad user, QueryTemplate template, int maxDocuments, double admittedAtSeconds) {
-            this.admittedAtSeconds = admittedAtSeconds;
-            this.user = user;
+        private Ticket(Submission submission, Priority priority, QueryTemplate template, double admittedAtSeconds) {
+            this.submission = submission;
+            this.priority = priority;
             this.template = template;
-            this.maxDocuments = maxDocuments;
-            provisional = template.isProvisional();
-            expectedDocumentCount = template.getExpectedDocumentCount();
-        }
-
-        private double predictWork() {
-            double expected = provisional ? template.getExpectedDocumentCount() : expectedDocumentCount;
-            return QUERY_OVERHEAD
-                    + Math.min(maxDocuments, Math.max(knownDocumentCount, expected))
-                    + Math.max(computation, template.getExpectedComputation());
-        }
-    }
-
-    private static final class UserLoad {
-        private final String name;
-        private int queryCount;
-        private double charge;
-
-        private UserLoad(String name) {
-            this.name = name;
+            this.admittedAtSeconds = admittedAtSeconds;
         }
     }
 
     private final int coreCount;
-    private final double targetUtilization;
-    private final CapacityEstimator capacity;
+    private final AdmissionTargets targets;
+    private final RateController rateController;
+    private final WorkBacklog backlog = new WorkBacklog();
     private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
             .maximumSize(MAX_TEMPLATE_COUNT)
             .executor(Runnable::run)
             .build();
-    private final Map<String, UserLoad> users = new HashMap<>();
-    private final BurstAllowance ordinaryBurst = new BurstAllowance(MIN_BURST_SHARE);
-
-    /** Its lower bound keeps a heavy user's limit above {@link #BALANCING_PRESSURE}, so that idle peers are used. */
-    private final BurstAllowance heavyUserBurst = new BurstAllowance(0.5);
-
-    private double backlog;
-    private double runningCharge;
+    private final MovingAverage workRate = new MovingAverage(AVERAGING_SECONDS, 0);
+    private final MovingAverage utilization = new MovingAverage(AVERAGING_SECONDS, 0);
+    private final MovingMedian delaySeconds = new MovingMedian(DELAY_SAMPLE_COUNT);
+    private double memoryUtilization;
+    private ClusterLoad cluster = new ClusterLoad(new LoadReport(0, 0, 0, 0, 0), List.of());
+    private int runningQueryCount;
     private double workSinceSample;
-    private double resourcePressure;
-    private double lagSeconds;
 
     /** A clock that advances only while the CPU is below its target utilization. */
     private double unsaturatedSeconds;
 
-    AdmissionPolicy(int coreCount, double targetUtilization) {
+    AdmissionPolicy(int coreCount, AdmissionTargets targets) {
         this.coreCount = coreCount;
-        this.targetUtilization = targetUtilization;
-        capacity = new CapacityEstimator(coreCount);
+        this.targets = targets;
+        rateController = new RateController(coreCount, targets);
     }
 
     /** Returns whether a query must wait until the running instances of its template have shown their size. */
-    synchronized boolean isAwaitingEstimate(int templateHash) {
-        QueryTemplate template = templates.getIfPresent(templateHash);
-        return template != null && template.countUnobservedQueries() >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
+    synchronized boolean isAwaitingEstimate(Submission submission) {
+        return getTemplate(submission).countUnobservedQueries() >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
     }
 
-    /** Returns a ticket, or null if the query must be refused. */
-    synchronized @Nullable Ticket tryAdmitQuery(String user, int templateHash, int maxDocuments) {
-        UserLoad load = users.get(user);
-        boolean heavy = load != null && load.queryCount > 1 && load.charge > HEAVY_USER_SHARE * runningCharge;
-        boolean admitted = getPressure() < (heavy ? HEAVY_USER_PRESSURE * heavyUserBurst.getShare() : 1);
-        (heavy ? heavyUserBurst : ordinaryBurst).recordDecision(admitted);
-        return admitted ? admitQuery(user, templateHash, maxDocuments) : null;
+    synchronized Priority getPriority(Submission submission) {
+        return backlog.getPriority(
+                submission.user(), getTemplate(submission).predictWork(submission.maxDocuments(), QueryUsage.NONE));
+    }
+
+    /** Returns whether a query of {@code priority} would be accepted now. */
+    synchronized boolean hasRoom(Priority priority) {
+        // Queries that each have a core to themselves do not delay each other, whatever the rate limit is.
+        boolean hasIdleCore = priority == Priority.NORMAL && runningQueryCount < coreCount;
+        return hasIdleCore ? !lacksResources(priority) : getPressure(priority) < 1;
+    }
+
+    /** Returns whether the nodes together use the whole rate limit, so that forwarding would only move a refusal. */
+    synchronized boolean isClusterSaturated(Priority priority) {
+        return cluster.computeMean(report -> Math.min(1, report.getPressure(priority))) > SATURATED_PRESSURE;
+    }
+
+    /** Returns a ticket, or null if the query is refused. */
+    synchronized @Nullable Ticket tryAdmitQuery(Submission submission) {
+        return hasRoom(getPriority(submission)) ? admitQuery(submission) : null;
     }
 
     /** Admits a query whatever the load. */
-    synchronized Ticket admitQuery(String user, int templateHash, int maxDocuments) {
-        QueryTemplate template = templates.get(templateHash, hash -> new QueryTemplate());
-        Ticket ticket =
-                new Ticket(users.computeIfAbsent(user, UserLoad::new), template, maxDocuments, unsaturatedSeconds);
-        template.recordStartedQuery();
-        ticket.user.queryCount++;
-        setCharge(ticket, ticket.predictWork());
-        workSinceSample += QUERY_OVERHEAD;
+    synchronized Ticket admitQuery(Submission submission) {
+        Ticket ticket = new Ticket(submission, getPriority(submission), getTemplate(submission), unsaturatedSeconds);
+        ticket.template.recordStartedQuery();
+        runningQueryCount++;
+        workSinceSample += QueryUsage.OVERHEAD_WORK;
+        recordUsage(ticket, QueryUsage.NONE);
         return ticket;
     }
 
-    synchronized void recordProgress(Ticket ticket, int settledDocumentCount, int pendingDocumentCount) {
-        workSinceSample += settledDocumentCount - ticket.settledDocumentCount;
-        ticket.settledDocumentCount = settledDocumentCount;
-        ticket.knownDocumentCount = settledDocumentCount + pendingDocumentCount;
-        ticket.template.recordRunningQuery(ticket.knownDocumentCount, unsaturatedSeconds - ticket.admittedAtSeconds);
-        setCharge(ticket, ticket.predictWork());
-    }
-
-    /** Charges the part of {@code cpuNanos}, the query's total so far, that its documents do not explain. */
-    synchronized void recordCpuTime(Ticket ticket, long cpuNanos) {
-        double traversalNanos = MAX_TRAVERSAL_NANOS_PER_DOCUMENT * (QUERY_OVERHEAD + ticket.knownDocumentCount);
-        double increase =
-                Math.max(0, (cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT - ticket.computation);
-        ticket.computation += increase;
-        workSinceSample += increase;
-        setCharge(ticket, ticket.predictWork());
+    synchronized void recordUsage(Ticket ticket, QueryUsage usage) {
+        workSinceSample += Math.max(0, usage.getCompletedWork() - ticket.usage.getCompletedWork());
+        ticket.usage = usage;
+        ticket.template.recordRunningQuery(usage, unsaturatedSeconds - ticket.admittedAtSeconds);
+        setCharge(
+                ticket, Math.max(ticket.charge, ticket.template.predictWork(ticket.submission.maxDocuments(), usage)));
     }
 
     /** Ends the use of {@code ticket}; {@code truncated} is true for a query that stopped early. */
     synchronized void releaseTicket(Ticket ticket, boolean truncated) {
-        ticket.template.recordStoppedQuery(ticket.settledDocumentCount, ticket.computation, truncated);
-        setCharge(ticket, QUERY_OVERHEAD + ticket.settledDocumentCount + ticket.computation);
-        runningCharge -= ticket.charge;
-        ticket.user.charge -= ticket.charge;
-        if (--ticket.user.queryCount == 0) {
-            users.remove(ticket.user.name);
+        ticket.template.recordStoppedQuery(ticket.usage, truncated);
+        setCharge(ticket, ticket.usage.getCompletedWork());
+        if (--runningQueryCount == 0) {
+            // All admitted work is done, however low the rate limit is.
+            backlog.clear();
         }
     }
 
-    synchronized void recordSample(LoadSample sample) {
-        if (workSinceSample > 0) {
-            capacity.recordSample(
-                    sample.intervalSeconds(), workSinceSample / sample.intervalSeconds(), sample.utilization());
-        }
+    synchronized void recordSample(LoadSample sample, List<LoadReport> peerReports) {
+        double intervalSeconds = sample.intervalSeconds();
+        workRate.addSample(workSinceSample / intervalSeconds, intervalSeconds);
         workSinceSample = 0;
-        ordinaryBurst.forgetDecisions(sample.intervalSeconds());
-        heavyUserBurst.forgetDecisions(sample.intervalSeconds());
-        lagSeconds = sample.lagSeconds();
-        unsaturatedSeconds += sample.utilization() < targetUtilization ? sample.intervalSeconds() : 0;
-        double drainShare = targetUtilization * (1 - OVERLOAD_HEADROOM * (1 - ordinaryBurst.getShare()));
-        double drained = drainShare * capacity.getCapacity() * sample.intervalSeconds();
-        // The work of ended queries is done, however low the capacity estimate is.
-        backlog = Math.max(0, Math.min(backlog - drained, runningCharge));
-        resourcePressure =
-                Math.max(sample.lagSeconds() / MAX_LAG_SECONDS, sample.memoryUtilization() / MAX_MEMORY_UTILIZATION);
+        utilization.addSample(sample.utilization(), intervalSeconds);
+        memoryUtilization = sample.memoryUtilization();
+        delaySeconds.addSample(sample.delaySeconds());
+        unsaturatedSeconds += utilization.getMean() < targets.utilization() ? intervalSeconds : 0;
+
+        cluster = new ClusterLoad(createReport(), peerReports);
+        rateController.recordLoad(intervalSeconds, cluster);
+        for (Priority priority : Priority.values()) {
+            backlog.drainWork(priority, getRateLimit() * cluster.computeRateShare(priority) * intervalSeconds);
+        }
     }
 
-    /** Returns the used share of the scarcest limit. It is 0 while no query runs, whatever else loads the machine. */
-    synchronized double getPressure() {
-        double lagShare = Math.max(MIN_BURST_SHARE, 1 - lagSeconds / QUEUEING_LAG_SECONDS);
-        double bucketSize = BURST_SECONDS * Math.min(lagShare, ordinaryBurst.getShare()) * capacity.getBurstCapacity();
-        return isIdle() ? 0 : Math.max(resourcePressure, backlog / bucketSize);
-    }
-
-    /** Returns the pressure below which a peer should run a new query instead of this node; 0 if none should. */
-    double getPeerPressureLimit() {
-        double pressure = getPressure();
-        return pressure < BALANCING_PRESSURE ? 0 : PEER_PRESSURE_RATIO * Math.min(1, pressure);
+    synchronized LoadReport createReport() {
+        return new LoadReport(
+                (float) Math.max(0, utilization.getMean()),
+                (float) getPressure(Priority.NORMAL),
+                (float) getPressure(Priority.LOW),
+                (float) delaySeconds.getMedian(),
+                (float) workRate.getMean());
     }
 
     synchronized boolean isIdle() {
-        return users.isEmpty();
+        return runningQueryCount == 0;
     }
 
-    synchronized double getCapacity() {
-        return capacity.getCapacity();
+    synchronized double getRateLimit() {
+        return rateController.getMeanRateLimit();
+    }
+
+    synchronized double getClusterDelaySeconds() {
+        return cluster.computeMean(LoadReport::delaySeconds);
+    }
+
+    /** Returns the used share of the scarcest limit. */
+    private double getPressure(Priority priority) {
+        double bucketSize = Math.max(MIN_BUCKET_SECONDS, SINGLE_NODE_BUCKET_SECONDS / Math.sqrt(cluster.getNodeCount()))
+                * Math.max(MIN_BUCKET_DOCUMENTS_PER_SECOND, rateController.getMeanRateLimit());
+        return Math.max(lacksResources(priority) ? 1 : 0, backlog.getBacklog(priority) / bucketSize);
+    }
+
+    /** Covers the costs that work does not predict. It is false while no query runs, whatever else loads the machine. */
+    private boolean lacksResources(Priority priority) {
+        double memoryLimit = priority == Priority.NORMAL ? MAX_MEMORY_UTILIZATION : MAX_LOW_PRIORITY_MEMORY_UTILIZATION;
+        return !isIdle() && (delaySeconds.getMedian() >= MAX_DELAY_SECONDS || memoryUtilization >= memoryLimit);
+    }
+
+    private QueryTemplate getTemplate(Submission submission) {
+        return templates.get(submission.templateHash(), hash -> new QueryTemplate());
     }
 
     private void setCharge(Ticket ticket, double charge) {
-        double increase = charge - ticket.charge;
+        backlog.replaceCharge(ticket.submission.user(), ticket.priority, ticket.charge, charge);
         ticket.charge = charge;
-        ticket.user.charge += increase;
-        runningCharge += increase;
-        backlog = Math.max(0, backlog + increase);
     }
 }

@@ -7,21 +7,17 @@ import io.ltq.engine.spi.FetchSession;
 import java.util.function.LongSupplier;
 
 /**
- * Extends the deadlines of queries by the time for which the node was overloaded. Admission can only predict: a cold
+ * Extends the deadlines of queries by the time that they lose to overload. Admission can only predict: a cold
  * JVM, a takeover or a competing process may leave less CPU than it expected, which must cost time and not documents.
  * Thread-safe.
  *
- * @param overloadNanos the total time so far for which the node was overloaded
+ * @param overloadNanos the reading of the {@link OverloadClock}
  */
 public record OverloadCompensator(DocumentFetcher delegate, LongSupplier overloadNanos) implements DocumentFetcher {
-    /** Bounds the extension, in multiples of the query's timeout, so that lasting overload still ends queries. */
-    private static final int MAX_EXTENSION_FACTOR = 2;
-
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener) {
         FetchSession session = delegate.openSession(context, listener);
         long initialOverloadNanos = overloadNanos.getAsLong();
-        long maxExtensionNanos = MAX_EXTENSION_FACTOR * (context.deadlineNanos() - context.acceptedAtNanos());
         return new FetchSession() {
             @Override
             public void requestDocument(int requestId, String url) {
@@ -35,8 +31,7 @@ public record OverloadCompensator(DocumentFetcher delegate, LongSupplier overloa
 
             @Override
             public long getFaultDelayNanos() {
-                return session.getFaultDelayNanos()
-                        + Math.min(maxExtensionNanos, overloadNanos.getAsLong() - initialOverloadNanos);
+                return session.getFaultDelayNanos() + overloadNanos.getAsLong() - initialOverloadNanos;
             }
 
             @Override

@@ -20,6 +20,9 @@ final class QueryTemplate {
     /** A query that has not fanned out in this time, with CPU to spare, is small and waits for a slow pod. */
     private static final double OBSERVATION_SECONDS = 2;
 
+    /** The mean covers smaller deviations. Charging those at once, and refunding others at their end, overcharges. */
+    private static final double OUTLIER_FACTOR = 2.5;
+
     private static final int AVERAGED_QUERY_COUNT = 16;
 
     private double expectedDocumentCount = INITIAL_DOCUMENT_COUNT;
@@ -52,18 +55,12 @@ final class QueryTemplate {
         return hash;
     }
 
-    double getExpectedDocumentCount() {
-        return expectedDocumentCount;
-    }
-
-    /** Returns the mean CPU time that the instances' documents did not explain, in documents. */
-    double getExpectedComputation() {
-        return expectedComputation;
-    }
-
-    /** Returns whether no instance has ended yet, so that the expectation is only a size class. */
-    boolean isProvisional() {
-        return endedQueryCount == 0;
+    /** Returns the expected total work of an instance that has reached {@code usage}. */
+    double predictWork(int maxDocuments, QueryUsage usage) {
+        boolean isOutlier = usage.getKnownCount() > OUTLIER_FACTOR * expectedDocumentCount;
+        return QueryUsage.OVERHEAD_WORK
+                + Math.min(maxDocuments, isOutlier ? usage.getKnownCount() : expectedDocumentCount)
+                + Math.max(usage.getComputation(), expectedComputation);
     }
 
     /** Returns the number of running instances while nothing shows yet whether they are large, and 0 afterwards. */
@@ -75,16 +72,20 @@ final class QueryTemplate {
         runningQueryCount++;
     }
 
-    void recordRunningQuery(int documentCount, double unsaturatedSeconds) {
-        boolean fannedOut = documentCount >= FAN_OUT_DOCUMENT_COUNT;
+    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
+        boolean fannedOut = usage.getKnownCount() >= FAN_OUT_DOCUMENT_COUNT;
         sizeObserved |= fannedOut || unsaturatedSeconds >= OBSERVATION_SECONDS;
-        if (fannedOut && isProvisional()) {
-            expectedDocumentCount = LARGE_DOCUMENT_COUNT;
+        if (fannedOut && endedQueryCount == 0) {
+            expectedDocumentCount =
+                    Math.max(expectedDocumentCount, Math.max(LARGE_DOCUMENT_COUNT, usage.getKnownCount()));
+            expectedComputation = Math.max(expectedComputation, usage.getComputation());
         }
     }
 
-    /** The figures of a query that was {@code truncated} are only lower bounds. */
-    void recordStoppedQuery(int documentCount, double computation, boolean truncated) {
+    /** The usage of a query that was {@code truncated} is only a lower bound. */
+    void recordStoppedQuery(QueryUsage usage, boolean truncated) {
+        int documentCount = usage.fetchedCount();
+        double computation = usage.getComputation();
         runningQueryCount--;
         if (truncated && documentCount < expectedDocumentCount) {
             return;

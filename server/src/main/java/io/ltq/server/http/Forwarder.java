@@ -25,7 +25,9 @@ public final class Forwarder {
     /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
     private static final int MAX_CONNECTIONS_PER_NODE = 4096;
 
-    private static final int KEEP_ALIVE_SECONDS = 15;
+    /** A node of a large cluster uses each peer rarely, and a TLS handshake would delay the query's first row. */
+    private static final int KEEP_ALIVE_SECONDS = 120;
+
     private static final List<String> REQUEST_HEADERS =
             List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID");
 

@@ -63,6 +63,7 @@ public final class QueryEndpoints {
     }
 
     private Future<?> submitQuery(ApiCall call) {
+        submitter.requireCapacity(call);
         return authenticateUser(call)
                 .compose(identity -> submitter.submitQuery(
                         call, identity, call.decodeJson(QueryRequest.class), TAKEOVER_TIMEOUT, query -> {

@@ -6,6 +6,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.cluster.Member;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.Submission;
 import io.ltq.server.auth.Identity;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.Readiness;
@@ -39,6 +40,16 @@ public final class QuerySubmitter {
     }
 
     /**
+     * Throws {@code busy} if no query would be accepted now. Endpoints call it before they verify the token or parse
+     * the body, so that a refusal under overload costs almost no CPU and waits for no other thread.
+     */
+    public void requireCapacity(ApiCall call) {
+        if (readiness.isReady() && admission.isFull(!call.isForwarded())) {
+            throw new LtqException(ErrorCode.BUSY, "the cluster has no capacity for another query now; retry later");
+        }
+    }
+
+    /**
      * Submits {@code request}, which {@code call} carries.
      *
      * @param headerTimeout how long another node may take to begin its response
@@ -50,10 +61,12 @@ public final class QuerySubmitter {
             QueryRequest request,
             Duration headerTimeout,
             Function<QueryHandle, Future<Void>> responder) {
+        Submission submission =
+                Submission.of(Objects.requireNonNullElseGet(identity.user(), call::getClientAddress), request);
         Supplier<Future<?>> localSubmission = () -> call.retryWhileUnavailable(
                 readiness.isDraining() ? Duration.ZERO : READINESS_TIMEOUT,
-                () -> startQuery(call, identity, request).compose(responder));
-        Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer();
+                () -> startQuery(call, identity, request, submission).compose(responder));
+        Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);
         if (peer == null) {
             return localSubmission.get();
         }
@@ -63,14 +76,14 @@ public final class QuerySubmitter {
                         call.isUnanswered() ? localSubmission.get().mapEmpty() : Future.failedFuture(failure));
     }
 
-    private Future<QueryHandle> startQuery(ApiCall call, Identity identity, QueryRequest request) {
+    private Future<QueryHandle> startQuery(
+            ApiCall call, Identity identity, QueryRequest request, Submission submission) {
         readiness.requireReady();
-        boolean awaitingEstimate = admission.isAwaitingEstimate(request);
+        boolean awaitingEstimate = admission.isAwaitingEstimate(submission);
         if (awaitingEstimate && call.mayRetry(ESTIMATE_TIMEOUT)) {
-            return call.awaitRetryInterval().compose(unused -> startQuery(call, identity, request));
+            return call.awaitRetryInterval().compose(unused -> startQuery(call, identity, request, submission));
         }
-        String client = Objects.requireNonNullElseGet(identity.user(), call::getClientAddress);
-        AdmissionController.Permit permit = awaitingEstimate ? null : admission.tryAdmitQuery(client, request);
+        AdmissionController.Permit permit = awaitingEstimate ? null : admission.tryAdmitQuery(submission);
         if (permit == null) {
             throw new LtqException(
                     ErrorCode.BUSY, "the cluster has no capacity for another query of this user now; retry later");

@@ -63,6 +63,7 @@ public final class SparqlEndpoint {
                     .putHeader(HttpHeaders.CONTENT_TYPE, ResultFormat.TURTLE.getContentType())
                     .end(SERVICE_DESCRIPTION);
         }
+        submitter.requireCapacity(call);
         return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
                 .compose(identity -> {
                     QueryRequest request = ProtocolRequests.parseRequest(call);

@@ -1,83 +1,86 @@
 package io.ltq.server.admission;
 
+import io.ltq.api.QueryRequest;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
-/** Poisson arrivals of homepages at {@link SimulatedNode}s, with one attempt at a less loaded node. */
+/** Poisson arrivals of homepages at {@link SimulatedNode}s, routed as {@code QuerySubmitter} routes them. */
 final class SimulatedCluster {
-    static final int MEAN_DOCUMENT_COUNT = 9_000;
+    final List<SimulatedNode> nodes = new ArrayList<>();
 
-    /** A source of queries at {@code load} times the capacity, from one {@code user} or, if that is null, from many. */
-    static final class Client {
-        final String user;
-        final double load;
-        int submittedCount;
-        int acceptedCount;
+    /** The mean delay of the nodes after each step of the latest run. */
+    final List<Double> meanDelaysSeconds = new ArrayList<>();
 
-        Client(String user, double load) {
-            this.user = user;
-            this.load = load;
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<List<SimulatedNode>> peersByNodeIndex = new ArrayList<>();
+    private final PeerSelector peerSelector;
+
+    /** Creates one node per relative speed, and warms them up at a low rate. */
+    SimulatedCluster(AdmissionTargets targets, double... speeds) {
+        peerSelector = new PeerSelector(targets);
+        for (double speed : speeds) {
+            nodes.add(new SimulatedNode(speed, targets, random));
         }
-
-        double getBusyShare() {
-            return 1 - (double) acceptedCount / submittedCount;
-        }
-
-        double getAcceptedLoad() {
-            return load * (1 - getBusyShare());
-        }
+        nodes.forEach(node ->
+                peersByNodeIndex.add(nodes.stream().filter(peer -> peer != node).toList()));
+        offerLoad(60, 2 * speeds[speeds.length - 1] * speeds.length);
     }
 
-    private final Random random = new Random(1);
-    private final List<SimulatedNode> nodes;
-    private final double queriesPerSecond;
-
-    /** Creates the nodes and warms them up at half load. */
-    SimulatedCluster(int nodeCount, int microsPerDocument) {
-        double documentsPerSecond = 4e6 / microsPerDocument;
-        nodes = Stream.generate(() -> new SimulatedNode(documentsPerSecond))
-                .limit(nodeCount)
-                .toList();
-        queriesPerSecond = nodeCount * documentsPerSecond / MEAN_DOCUMENT_COUNT;
-        runClients(30, new Client(null, 0.5));
-        nodes.forEach(node -> node.delaysSeconds.clear());
+    SimulatedClient offerLoad(int durationSeconds, double queriesPerSecond) {
+        SimulatedClient client = new SimulatedClient(null, queriesPerSecond);
+        runClients(durationSeconds, client);
+        return client;
     }
 
-    void runClients(int durationSeconds, Client... clients) {
-        for (int step = 0; step < durationSeconds / SimulatedNode.STEP_SECONDS; step++) {
-            for (Client client : clients) {
-                double expectedCount = client.load * queriesPerSecond * SimulatedNode.STEP_SECONDS;
+    void runClients(int durationSeconds, SimulatedClient... clients) {
+        meanDelaysSeconds.clear();
+        for (int step = 0; step < Math.round(durationSeconds / SimulatedNode.STEP_SECONDS); step++) {
+            for (SimulatedClient client : clients) {
+                double expectedCount = client.queriesPerSecond * SimulatedNode.STEP_SECONDS;
                 for (double sum = random.nextExponential(); sum < expectedCount; sum += random.nextExponential()) {
-                    submitQuery(client);
+                    submitQuery(client, 0, 3_000 + (int) (17_000 * Math.pow(random.nextDouble(), 11.0 / 6)));
                 }
             }
-            nodes.forEach(SimulatedNode::advanceClock);
+            advanceClock();
         }
     }
 
-    void submitQuery(Client client) {
+    void submitQuery(SimulatedClient client, int templateHash, int documentCount) {
         String user = client.user != null ? client.user : "user-" + random.nextLong();
-        int documentCount = 3_000 + (int) (17_000 * Math.pow(random.nextDouble(), 11.0 / 6));
-        SimulatedNode receiver = selectNode(nodes);
-        List<SimulatedNode> peers = nodes.stream()
-                .filter(node -> node != receiver && node.reportedPressure < receiver.policy.getPeerPressureLimit())
-                .toList();
-        boolean accepted = (!peers.isEmpty() && selectNode(peers).submitQuery(user, documentCount))
-                || receiver.submitQuery(user, documentCount);
+        Submission submission = new Submission(user, templateHash, QueryRequest.DEFAULT_MAX_DOCUMENTS);
+        int receiverIndex = random.nextInt(nodes.size());
+        SimulatedNode receiver = nodes.get(receiverIndex);
+        SimulatedNode peer = peerSelector.selectPeer(
+                receiver.policy,
+                receiver.policy.getPriority(submission),
+                peersByNodeIndex.get(receiverIndex),
+                node -> node.receivedReport,
+                random);
+        boolean accepted = (peer != null && peer.submitQuery(client, submission, documentCount))
+                || receiver.submitQuery(client, submission, documentCount);
         client.submittedCount++;
         client.acceptedCount += accepted ? 1 : 0;
+        client.forwardedCount += peer != null ? 1 : 0;
+        client.refusedAfterForwardingCount += peer != null && !accepted ? 1 : 0;
     }
 
-    double getMedianDelaySeconds() {
-        List<Double> delays = nodes.stream()
-                .flatMap(node -> node.delaysSeconds.stream())
-                .sorted()
-                .toList();
-        return delays.get(delays.size() / 2);
-    }
-
-    private SimulatedNode selectNode(List<SimulatedNode> candidates) {
-        return candidates.get(random.nextInt(candidates.size()));
+    private void advanceClock() {
+        double meanDelaySeconds =
+                nodes.stream().mapToDouble(node -> node.delaySeconds).sum() / nodes.size();
+        meanDelaysSeconds.add(meanDelaySeconds);
+        double[] executedCounts = new double[nodes.size()];
+        double totalCount = 0;
+        for (int index = 0; index < nodes.size(); index++) {
+            executedCounts[index] = nodes.get(index).advanceQueries(meanDelaySeconds);
+            totalCount += executedCounts[index];
+        }
+        for (int index = 0; index < nodes.size(); index++) {
+            List<LoadReport> peerReports = peersByNodeIndex.get(index).stream()
+                    .map(peer -> peer.receivedReport)
+                    .toList();
+            nodes.get(index).processDocuments(executedCounts[index], totalCount / nodes.size(), peerReports);
+        }
     }
 }

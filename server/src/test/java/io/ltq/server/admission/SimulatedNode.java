@@ -1,76 +1,88 @@
 package io.ltq.server.admission;
 
-import io.ltq.api.QueryRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
- * A node of four cores under an {@link AdmissionPolicy}, on a simulated clock. A query discovers its documents during
- * its first 1.2 s, their responses arrive between 0.5 s and 2.5 s, and it ends 2 s after the last is processed, as a
- * homepage that waits for failing pods does. All queries share the CPU in proportion to their unprocessed responses.
+ * A machine of four cores under an {@link AdmissionPolicy}, on a simulated clock. It spends CPU on fixed overhead, on
+ * the documents of its own queries, and on an equal share of all nodes' fetches. Its delay follows the queueing curve
+ * below saturation, with noise, and its unprocessed work above it.
  */
 final class SimulatedNode {
     static final double STEP_SECONDS = 0.1;
 
-    private static final class Query {
-        AdmissionPolicy.Ticket ticket;
-        int documentCount;
-        double processedCount;
-        double ageSeconds;
-        double endAgeSeconds = Double.POSITIVE_INFINITY;
+    private static final int CORE_COUNT = 4;
+    private static final double OVERHEAD_CORES = 0.6;
+    private static final double EXECUTOR_SECONDS_PER_DOCUMENT = 20e-6;
+    private static final double OWNER_SECONDS_PER_DOCUMENT = 30e-6;
+    private static final double TASK_SECONDS = 0.003;
+    private static final double PAUSE_SECONDS = 0.13;
+    private static final double MEAN_PAUSE_INTERVAL_SECONDS = 10;
 
-        double countUnprocessedResponses() {
-            return documentCount * Math.min(1, Math.max(0, (ageSeconds - 0.5) / 2)) - processedCount;
+    /** How often per second of its schedule a query waits for its executor, and as often for an owner. */
+    private static final int WAITS_PER_SECOND = 6;
+
+    final AdmissionPolicy policy;
+
+    /** The report that peers see, which is up to three steps old. */
+    LoadReport receivedReport;
+
+    double delaySeconds;
+    int acceptedCount;
+
+    private final double speed;
+    private final RandomGenerator random;
+    private final List<SimulatedQuery> queries = new ArrayList<>();
+    private LoadReport sentReport;
+    private double unprocessedSeconds;
+    private int stepCount;
+
+    SimulatedNode(double speed, AdmissionTargets targets, RandomGenerator random) {
+        this.speed = speed;
+        this.random = random;
+        policy = new AdmissionPolicy(CORE_COUNT, targets);
+        sentReport = policy.createReport();
+        receivedReport = sentReport;
+        stepCount = random.nextInt(2);
+    }
+
+    boolean submitQuery(SimulatedClient client, Submission submission, int documentCount) {
+        AdmissionPolicy.Ticket ticket = policy.isAwaitingEstimate(submission) ? null : policy.tryAdmitQuery(submission);
+        acceptedCount += ticket != null ? 1 : 0;
+        return ticket != null && queries.add(new SimulatedQuery(client, ticket, documentCount));
+    }
+
+    /** Advances this node's queries by one step, and returns the number of documents that they fetch. */
+    double advanceQueries(double meanOwnerDelaySeconds) {
+        double slowdown = 1 + WAITS_PER_SECOND * (delaySeconds + meanOwnerDelaySeconds);
+        double documentCount = 0;
+        for (SimulatedQuery query : queries) {
+            documentCount += query.advanceClock(STEP_SECONDS, slowdown);
+            policy.recordUsage(query.ticket, query.getUsage());
+            if (query.hasEnded()) {
+                policy.releaseTicket(query.ticket, false);
+            }
         }
+        queries.removeIf(SimulatedQuery::hasEnded);
+        return documentCount;
     }
 
-    final AdmissionPolicy policy = new AdmissionPolicy(4, 0.9);
-
-    /** For each query, how long after its last response it was still waiting for the CPU. */
-    final List<Double> delaysSeconds = new ArrayList<>();
-
-    /** The pressure that peers see, which is up to one step old. */
-    double reportedPressure;
-
-    private final double documentsPerSecond;
-    private final List<Query> queries = new ArrayList<>();
-    private double utilization;
-
-    SimulatedNode(double documentsPerSecond) {
-        this.documentsPerSecond = documentsPerSecond;
-    }
-
-    boolean submitQuery(String user, int documentCount) {
-        Query query = new Query();
-        query.documentCount = documentCount;
-        query.ticket = policy.tryAdmitQuery(user, 0, QueryRequest.DEFAULT_MAX_DOCUMENTS);
-        return query.ticket != null && queries.add(query);
-    }
-
-    void advanceClock() {
-        queries.forEach(query -> query.ageSeconds += STEP_SECONDS);
-        double load =
-                queries.stream().mapToDouble(Query::countUnprocessedResponses).sum()
-                        / (documentsPerSecond * STEP_SECONDS);
-        queries.removeIf(query -> advanceQuery(query, 1 / Math.max(1, load)));
-        utilization += 0.18 * (Math.min(1, load) - utilization);
-        policy.recordSample(new LoadSample(STEP_SECONDS, utilization, 0, 0));
-        reportedPressure = policy.getPressure();
-    }
-
-    private boolean advanceQuery(Query query, double processedShare) {
-        query.processedCount += processedShare * query.countUnprocessedResponses();
-        int settledCount = (int) Math.round(query.processedCount);
-        int knownCount = (int) Math.pow(query.documentCount, Math.min(1, query.ageSeconds / 1.2));
-        policy.recordProgress(query.ticket, settledCount, Math.max(0, knownCount - settledCount));
-        if (settledCount >= 0.999 * query.documentCount && Double.isInfinite(query.endAgeSeconds)) {
-            query.endAgeSeconds = query.ageSeconds + 2;
-            delaysSeconds.add(query.ageSeconds - 2.5);
+    /** Spends one step's CPU on the documents of both roles, and lets the policy sample the result. */
+    void processDocuments(double executedCount, double ownedCount, List<LoadReport> peerReports) {
+        double cpuSeconds = OVERHEAD_CORES * STEP_SECONDS
+                + EXECUTOR_SECONDS_PER_DOCUMENT * executedCount / speed
+                + OWNER_SECONDS_PER_DOCUMENT * ownedCount / speed;
+        boolean isPaused = random.nextDouble() < STEP_SECONDS / MEAN_PAUSE_INTERVAL_SECONDS;
+        double demandSeconds = unprocessedSeconds + cpuSeconds / CORE_COUNT + (isPaused ? PAUSE_SECONDS : 0);
+        double utilization = Math.min(1, demandSeconds / STEP_SECONDS);
+        unprocessedSeconds = Math.max(0, demandSeconds - STEP_SECONDS);
+        delaySeconds = unprocessedSeconds
+                + random.nextDouble(0.5, 1.5) * TASK_SECONDS * utilization / Math.max(0.1, 1 - utilization);
+        policy.recordSample(new LoadSample(STEP_SECONDS, utilization, delaySeconds, 0), peerReports);
+        receivedReport = sentReport;
+        if (stepCount++ % 2 == 0) {
+            sentReport = policy.createReport();
         }
-        boolean ended = query.ageSeconds >= query.endAgeSeconds;
-        if (ended) {
-            policy.releaseTicket(query.ticket, false);
-        }
-        return ended;
     }
 }

@@ -1,0 +1,23 @@
+package io.ltq.server.admission;
+
+/**
+ * Accumulates the time that queries lose to the engine's own queues. At k times the tolerated delay a query runs at most
+ * k times slower, so only 1/k of that time counts against its timeout. Deadlines therefore always approach, and a node
+ * that is merely busy extends none. One thread records; any thread reads.
+ */
+final class OverloadClock {
+    /** A small part of a pod's response time, and twice the default target of admission. */
+    private static final double TOLERATED_DELAY_SECONDS = 0.02;
+
+    private volatile long lostNanos;
+
+    void recordInterval(double intervalSeconds, double delaySeconds) {
+        double lostShare = 1 - TOLERATED_DELAY_SECONDS / Math.max(delaySeconds, TOLERATED_DELAY_SECONDS);
+        long previousNanos = lostNanos;
+        lostNanos = previousNanos + Math.round(lostShare * intervalSeconds * 1e9);
+    }
+
+    long getLostNanos() {
+        return lostNanos;
+    }
+}
