@@ -48,6 +48,7 @@ final class PodSession implements FetchSession {
             return;
         }
         Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), urgent);
+        waiter.setRequestedIri(iri);
         int loopIndex = router.getHomeIndex(waiter);
         List<Waiter> batch = batches.get(loopIndex);
         if (batch == null) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.PodCredential;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
@@ -104,12 +105,17 @@ abstract class LoopbackFixture {
     }
 
     List<CompletableFuture<FetchResult>> startQuery(List<String> urls, PodCredential credential) {
+        return startQuery(urls, credential, null);
+    }
+
+    List<CompletableFuture<FetchResult>> startQuery(
+            List<String> urls, PodCredential credential, PredicateSet predicates) {
         List<CompletableFuture<FetchResult>> results = urls.stream()
                 .map(url -> new CompletableFuture<FetchResult>().orTimeout(2 * GENEROUS_TIMEOUT_MS, MILLISECONDS))
                 .toList();
         long nowNanos = System.nanoTime();
-        FetchContext context =
-                new FetchContext("user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60);
+        FetchContext context = new FetchContext(
+                "user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60, predicates);
         FetchSession session = getFetcher()
                 .openSession(
                         context, (requestId, result) -> results.get(requestId).complete(result));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Protocol;
@@ -48,6 +49,27 @@ class ResponseHandlingTest extends LoopbackFixture {
                         new FetchResult.Absent(404),
                         new FetchResult.Absent(410),
                         new Missed(Reason.HTTP_ERROR, 500));
+    }
+
+    /** The base IRI is the URL as the query spelled it, which the fetcher does not keep. */
+    @Test
+    void returnsTriplesOnlyForUrlInNormalForm() {
+        String turtle = "<#it> <urn:kept> 'first'; <urn:dropped> 'second' .";
+        String origin = startServer(
+                        Protocol.HTTP_1,
+                        call -> call.sendResponse(200, turtle.getBytes(UTF_8), "content-type", "text/turtle"))
+                .getOrigin();
+        PredicateSet predicates = PredicateSet.of(List.of("urn:kept".getBytes(UTF_8)));
+
+        List<FetchResult.Fetched> documents =
+                startQuery(List.of(origin + "/a/doc", origin + "/a/%64oc"), null, predicates).stream()
+                        .map(result -> (FetchResult.Fetched) result.join())
+                        .toList();
+
+        assertThat(documents).extracting(FetchResult.Fetched::projection).containsExactly(predicates, null);
+        assertThat(getBodyText(documents.get(0))).contains("first").doesNotContain("second");
+        assertThat(getBodyText(documents.get(1))).isEqualTo(turtle);
+        assertThat(documents.get(0).sha256()).isEqualTo(documents.get(1).sha256());
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.cluster.peer.transport.Frames;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Absent;
@@ -14,6 +15,8 @@ import io.ltq.engine.spi.FetchResult.NotRdf;
 import io.ltq.engine.spi.FetchResult.Redirected;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of contexts and results. An instance serves one direction of one connection, in frame order, because
@@ -30,6 +33,8 @@ final class FetchCodec {
     private static final byte ABSENT = 3;
     private static final byte NOT_RDF = 4;
     private static final byte MISSED = 5;
+    private static final byte PROJECTED = 6;
+    private static final int ALL_PREDICATES = -1;
 
     private String contentType = "";
 
@@ -46,15 +51,22 @@ final class FetchCodec {
         return (requestNumber & 1) != 0;
     }
 
-    static Fetched replaceBody(Fetched document, byte[] body) {
-        return new Fetched(
-                body,
-                document.contentType(),
-                document.sha256(),
-                document.access(),
-                document.fetchedAtMillis(),
-                document.sentAtNanos(),
-                document.sharedLifetimeNanos());
+    static void writePredicates(ByteBuf output, @Nullable PredicateSet predicates) {
+        if (predicates == null) {
+            output.writeInt(ALL_PREDICATES);
+        } else {
+            output.writeInt(predicates.getPredicates().size());
+            predicates.getPredicates().forEach(predicate -> Frames.writeBytes(output, predicate));
+        }
+    }
+
+    static @Nullable PredicateSet readPredicates(ByteBuf input) {
+        int count = input.readInt();
+        return count == ALL_PREDICATES
+                ? null
+                : PredicateSet.of(Stream.generate(() -> Frames.readBytes(input))
+                        .limit(count)
+                        .toList());
     }
 
     static void writeContext(ByteBuf output, FetchContext context, long faultDelayNanos, long nowNanos) {
@@ -81,7 +93,8 @@ final class FetchCodec {
 
     void writeResult(ByteBuf output, FetchResult result, long acceptedAtNanos) {
         if (result instanceof Fetched document) {
-            writeDocument(output.writeByte(FETCHED), document, acceptedAtNanos);
+            writeDocument(
+                    output.writeByte(document.projection() == null ? FETCHED : PROJECTED), document, acceptedAtNanos);
         } else if (result instanceof Redirected redirected) {
             Frames.writeString(output.writeByte(REDIRECTED), redirected.location());
         } else if (result instanceof Denied denied) {
@@ -97,10 +110,11 @@ final class FetchCodec {
         }
     }
 
-    FetchResult readResult(ByteBuf input, long acceptedAtNanos) {
+    FetchResult readResult(ByteBuf input, long acceptedAtNanos, @Nullable PredicateSet predicates) {
         byte kind = input.readByte();
         return switch (kind) {
-            case FETCHED -> readDocument(input, acceptedAtNanos);
+            case FETCHED -> readDocument(input, acceptedAtNanos, null);
+            case PROJECTED -> readDocument(input, acceptedAtNanos, predicates);
             case REDIRECTED -> new Redirected(Frames.readString(input));
             case DENIED -> new Denied(input.readShort());
             case ABSENT -> new Absent(input.readShort());
@@ -125,7 +139,7 @@ final class FetchCodec {
         output.writeLong(document.sharedLifetimeNanos());
     }
 
-    private Fetched readDocument(ByteBuf input, long acceptedAtNanos) {
+    private Fetched readDocument(ByteBuf input, long acceptedAtNanos, @Nullable PredicateSet projection) {
         if (input.readBoolean()) {
             contentType = Frames.readString(input);
         }
@@ -136,6 +150,7 @@ final class FetchCodec {
                 input.readBoolean() ? Access.CREDENTIALED : Access.ANONYMOUS,
                 input.readLong(),
                 acceptedAtNanos + input.readLong(),
-                input.readLong());
+                input.readLong(),
+                projection);
     }
 }

@@ -10,6 +10,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
     public void onFrame(byte type, ByteBuf input) {
         switch (type) {
             case Frames.OPEN_SESSION -> server.readOpenSession(input);
+            case Frames.USE_PREDICATES -> server.readPredicates(input);
             case Frames.REQUEST -> server.readRequest(input);
             case Frames.CLOSE_SESSION -> server.readCloseSession(input);
             case Frames.READ_BODY -> server.readChunkRequest(input);

@@ -1,7 +1,9 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -23,7 +25,7 @@ final class HotDocumentCache {
     private static final int SLOT_COUNT = 1 << 16;
     private static final int SLOTS_PER_EVICTION_CALL = 1024;
 
-    private record Entry(String url, Fetched document) {
+    private record Entry(String url, @Nullable PredicateSet predicates, Fetched document) {
         static int countBytes(@Nullable Entry entry) {
             return entry == null ? 0 : ENTRY_OVERHEAD_BYTES + entry.url.length() + entry.document.body().length;
         }
@@ -37,22 +39,24 @@ final class HotDocumentCache {
 
     /** Returns a cached document, which the caller must check with {@link #isFresh}. */
     @Nullable
-    Fetched findDocument(String url) {
-        int hash = HashCommon.mix(url.hashCode());
+    Fetched findDocument(String url, @Nullable PredicateSet predicates) {
+        int hash = computeHash(url, predicates);
         Entry entry = entryFingerprints[toSlot(hash)] == toFingerprint(hash) ? entries.get(toSlot(hash)) : null;
-        return entry != null && entry.url().equals(url) ? entry.document() : null;
+        return entry != null && entry.url().equals(url) && Objects.equals(entry.predicates(), predicates)
+                ? entry.document()
+                : null;
     }
 
-    void offerDocument(String url, Fetched document) {
+    void offerDocument(String url, @Nullable PredicateSet predicates, Fetched document) {
         if (document.sharedLifetimeNanos() <= 0) {
             return;
         }
-        int hash = HashCommon.mix(url.hashCode());
+        int hash = computeHash(url, predicates);
         int slot = toSlot(hash);
         if (lastArrivalFingerprints[slot] != toFingerprint(hash)) {
             lastArrivalFingerprints[slot] = toFingerprint(hash);
         } else if (byteCount.get() + document.body().length <= MAX_BYTES) {
-            replaceEntry(slot, new Entry(url, document));
+            replaceEntry(slot, new Entry(url, predicates, document));
             entryFingerprints[slot] = toFingerprint(hash);
         }
     }
@@ -75,6 +79,10 @@ final class HotDocumentCache {
 
     private void replaceEntry(int slot, @Nullable Entry entry) {
         byteCount.addAndGet(Entry.countBytes(entry) - (long) Entry.countBytes(entries.getAndSet(slot, entry)));
+    }
+
+    private static int computeHash(String url, @Nullable PredicateSet predicates) {
+        return HashCommon.mix(url.hashCode() + Objects.hashCode(predicates));
     }
 
     private static int toSlot(int hash) {

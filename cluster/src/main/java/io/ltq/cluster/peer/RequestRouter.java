@@ -75,7 +75,8 @@ final class RequestRouter {
     /** The caller must flush the request's session afterwards. */
     void routeRequest(OpenRequest request) {
         PolicyState state = policyState;
-        Fetched cached = state.hotDocuments().findDocument(request.url);
+        Fetched cached = state.hotDocuments()
+                .findDocument(request.url, request.session.getContext().predicates());
         if (cached != null
                 && HotDocumentCache.isFresh(
                         cached,
@@ -101,7 +102,9 @@ final class RequestRouter {
     /** Delivers the result that another node fetched. */
     void completeRequest(OpenRequest request, FetchResult result) {
         if (result instanceof Fetched document) {
-            policyState.hotDocuments().offerDocument(request.url, document);
+            policyState
+                    .hotDocuments()
+                    .offerDocument(request.url, request.session.getContext().predicates(), document);
         }
         request.session.deliverResult(request.requestId, result);
     }

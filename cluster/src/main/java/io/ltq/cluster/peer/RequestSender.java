@@ -4,11 +4,14 @@ import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +40,9 @@ final class RequestSender {
 
     /** The sessions whose context the owner has; used only while writing frames. */
     private final LongSet announcedSessionIds = new LongOpenHashSet();
+
+    /** The predicates that the owner gives to a new session; used only while writing frames. */
+    private @Nullable PredicateSet announcedPredicates;
 
     /** Dates requests to within a tick, which saves a clock read per request. */
     private volatile long lastTickNanos;
@@ -85,7 +91,7 @@ final class RequestSender {
                     bodyId,
                     bodyLength,
                     document.sha256(),
-                    body -> completeRequest(session, slot, FetchCodec.replaceBody(document, body)));
+                    body -> completeRequest(session, slot, document.withBody(body, null)));
         }
     }
 
@@ -138,8 +144,11 @@ final class RequestSender {
 
     /** The result of a closed session is decoded too, since the codec has state. */
     private FetchResult decodeResult(ByteBuf input, @Nullable ClusterSession session) {
-        return codec.readResult(
-                input, session == null ? 0 : session.getContext().acceptedAtNanos());
+        if (session == null) {
+            return codec.readResult(input, 0, null);
+        }
+        FetchContext fetchContext = session.getContext();
+        return codec.readResult(input, fetchContext.acceptedAtNanos(), fetchContext.predicates());
     }
 
     private void completeRequest(ClusterSession session, int slot, FetchResult result) {
@@ -173,6 +182,7 @@ final class RequestSender {
 
     private void writeOpenSession(ByteBuf output, ClusterSession session) {
         announcedSessionIds.add(session.getId());
+        writePredicates(output, session.getContext().predicates());
         int startIndex = Frames.beginFrame(output, Frames.OPEN_SESSION);
         FetchCodec.writeContext(
                 output.writeLong(session.getId()),
@@ -180,6 +190,15 @@ final class RequestSender {
                 session.getRecordedDelayNanos(),
                 context.time().getNanos());
         Frames.endFrame(output, startIndex);
+    }
+
+    private void writePredicates(ByteBuf output, @Nullable PredicateSet predicates) {
+        if (!Objects.equals(predicates, announcedPredicates)) {
+            announcedPredicates = predicates;
+            int startIndex = Frames.beginFrame(output, Frames.USE_PREDICATES);
+            FetchCodec.writePredicates(output, predicates);
+            Frames.endFrame(output, startIndex);
+        }
     }
 
     private void writeCloseSession(ByteBuf output, long sessionId) {

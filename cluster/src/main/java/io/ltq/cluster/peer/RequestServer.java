@@ -3,6 +3,7 @@ package io.ltq.cluster.peer;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's side of one connection: it passes requests to the local fetcher and queues the results. Its sessions, and
@@ -33,6 +35,7 @@ final class RequestServer {
     private final Long2ObjectMap<byte[]> announcedBodies = Long2ObjectMaps.synchronize(new Long2ObjectOpenHashMap<>());
 
     private long nextBodyId;
+    private @Nullable PredicateSet nextPredicates;
 
     RequestServer(PeerConnection connection, TransportContext context, LocalFetcher localFetcher) {
         this.connection = connection;
@@ -40,12 +43,17 @@ final class RequestServer {
         this.localFetcher = localFetcher;
     }
 
+    void readPredicates(ByteBuf input) {
+        nextPredicates = FetchCodec.readPredicates(input);
+    }
+
     void readOpenSession(ByteBuf input) {
         long sessionId = input.readLong();
         sessions.put(
                 sessionId,
                 new ServedSession(
-                        sessionId, FetchCodec.readContext(input, context.time().getNanos())));
+                        sessionId,
+                        FetchCodec.readContext(input, context.time().getNanos()).withPredicates(nextPredicates)));
     }
 
     void readRequest(ByteBuf input) {
@@ -137,7 +145,7 @@ final class RequestServer {
                 announcedBodies.put(bodyId, document.body());
                 startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
                 output.writeLong(bodyId).writeInt(document.body().length);
-                codec.writeResult(output, FetchCodec.replaceBody(document, NO_BODY), acceptedAtNanos);
+                codec.writeResult(output, document.withBody(NO_BODY, null), acceptedAtNanos);
             } else {
                 startIndex = beginReply(output, Frames.RESULT, requestNumber);
                 codec.writeResult(output, result, acceptedAtNanos);

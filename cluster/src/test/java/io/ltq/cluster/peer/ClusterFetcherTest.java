@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
 import static io.ltq.cluster.peer.PeerTestCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +14,7 @@ import io.ltq.cluster.coordinator.TlsAssertions;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
 import io.ltq.cluster.peer.ScriptedFetcher.Request;
 import io.ltq.cluster.peer.transport.PeerLoad;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
@@ -213,6 +215,25 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void givesEachSessionOnlyBlocksOfItsOwnPredicates() throws Exception {
+        startNodes(null);
+        Fetched document = createDocument(10, MINUTE_NANOS);
+        ownerPods.requestHandler = request -> request.complete(document.withBody(
+                createBlock(request.context().predicates()), request.context().predicates()));
+        PredicateSet likes = PredicateSet.of(List.of("urn:like".getBytes(UTF_8)));
+        PredicateSet posts = PredicateSet.of(List.of("urn:post".getBytes(UTF_8)));
+
+        for (PredicateSet predicates : Arrays.asList(likes, posts, null)) {
+            for (int count = 0; count < 3; count++) {
+                Fetched actual = (Fetched) waitForResult(sendRequest(openSession(60, predicates)));
+                assertThat(actual.projection()).isSameAs(predicates);
+                assertThat(actual.body()).isEqualTo(createBlock(predicates));
+            }
+        }
+        assertThat(executor.fetcher.getCount(PeerCounter.HOT_CACHE_HITS)).isEqualTo(3);
+    }
+
+    @Test
     void largeBodyIsTransferredOnceAndDoesNotBlockSmallResults() throws Exception {
         startNodes(null);
         Fetched hub = createDocument(15_000_001, 0);
@@ -287,10 +308,19 @@ class ClusterFetcherTest {
         cluster.setMembers(List.of(executor, successor));
     }
 
+    /** The first predicate stands in for a block. */
+    private static byte[] createBlock(PredicateSet predicates) {
+        return predicates == null ? new byte[0] : predicates.getPredicates().get(0);
+    }
+
     private FetchSession openSession(int maxAgeSeconds) {
+        return openSession(maxAgeSeconds, null);
+    }
+
+    private FetchSession openSession(int maxAgeSeconds, PredicateSet predicates) {
         long nowNanos = executor.getNanos();
-        FetchContext context =
-                new FetchContext("user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds);
+        FetchContext context = new FetchContext(
+                "user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds, predicates);
         return executor.fetcher.openSession(context, (requestId, result) -> {
             resultOrder.add(requestId);
             results.put(requestId, result);

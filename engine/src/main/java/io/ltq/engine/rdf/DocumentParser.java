@@ -1,28 +1,17 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.charset.Charset;
-import java.util.Locale;
-import org.apache.jena.atlas.web.ContentType;
-import org.jspecify.annotations.Nullable;
 
 /** Parses bodies into the term ids of one dictionary. Reused for all of a query's documents, on the query's thread. */
 public final class DocumentParser {
     private final TermBatch terms;
-    private final TripleCollector collector;
-    private final TurtleParser turtleParser;
-
-    // Nearly all documents of a query have one Content-Type, so the last one's meaning is kept.
-    private String contentType = "";
-    private @Nullable RdfSyntax syntax;
-    private Charset charset = UTF_8;
+    private final TermDictionary dictionary;
+    private final DocumentScanner scanner;
 
     public DocumentParser(TermDictionary dictionary, PredicateFilter filter) {
-        terms = new TermBatch(dictionary);
-        collector = new TripleCollector(dictionary, filter, terms);
-        turtleParser = new TurtleParser(collector);
+        this.dictionary = dictionary;
+        terms = new TermBatch(dictionary, filter);
+        scanner = new DocumentScanner(terms);
     }
 
     /**
@@ -47,47 +36,11 @@ public final class DocumentParser {
      * for several documents at once. All scans until then must append to the same list.
      */
     public ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
-        int initialSize = triples.size();
-        try {
-            RdfSyntax documentSyntax = selectSyntax(document.contentType());
-            // XML declares its encoding itself.
-            byte[] body = charset.equals(UTF_8) || documentSyntax == RdfSyntax.RDF_XML
-                    ? document.body()
-                    : new String(document.body(), charset).getBytes(UTF_8);
-            collector.startDocument(document, triples);
-            if (documentSyntax == RdfSyntax.TURTLE || documentSyntax == RdfSyntax.N_TRIPLES) {
-                turtleParser.parseBody(document.url(), body);
-            } else {
-                new JenaParser(collector, contexts).parseBody(document.url(), documentSyntax, body);
-            }
-            return ParseResult.PARSED;
-        } catch (ParseAbortedException e) {
-            triples.size(initialSize);
-            return e.getResult();
-        }
+        return scanner.scanDocument(document, contexts, triples);
     }
 
-    private RdfSyntax selectSyntax(String newContentType) {
-        if (!newContentType.equals(contentType)) {
-            charset = parseCharset(newContentType);
-            syntax = RdfSyntax.findByContentType(newContentType);
-            contentType = newContentType;
-        }
-        if (syntax == null) {
-            throw new ParseAbortedException(new ParseResult.Malformed("not an RDF media type: " + contentType));
-        }
-        return syntax;
-    }
-
-    private static Charset parseCharset(String contentType) {
-        try {
-            String name = ContentType.create(
-                            contentType.toLowerCase(Locale.ROOT).replace("\"", ""))
-                    .getCharset();
-            return name == null ? UTF_8 : Charset.forName(name);
-        } catch (RuntimeException e) {
-            throw new ParseAbortedException(
-                    new ParseResult.Malformed("unsupported charset in " + contentType + ": " + e.getMessage()));
-        }
+    /** Works like {@link #scanDocument} on a {@link TripleBlock} that was written for this parser's predicates. */
+    public void scanBlock(int urlTerm, byte[] block, IntArrayList triples) {
+        TripleBlock.readTriples(block, dictionary.getArray(urlTerm), dictionary.getOffset(urlTerm), terms, triples);
     }
 }

@@ -6,11 +6,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * Interns terms in batches, and hands out negative placeholders meanwhile. A lookup in a large dictionary is up to three
  * dependent cache misses; the processor overlaps those of different terms only if they are issued in one short loop.
  */
-final class TermBatch {
+final class TermBatch implements TermSink {
     private static final int MAX_PENDING_TERMS = 128;
     private static final int MAX_PENDING_BYTES = 8192;
 
     private final TermDictionary dictionary;
+    private final PredicateFilter filter;
     private final TermBuffer pendingBytes = new TermBuffer();
     private final int[] pendingEnds = new int[MAX_PENDING_TERMS];
     private final int[] pendingHashes = new int[MAX_PENDING_TERMS];
@@ -19,18 +20,38 @@ final class TermBatch {
 
     private int pendingCount;
 
-    TermBatch(TermDictionary dictionary) {
+    TermBatch(TermDictionary dictionary, PredicateFilter filter) {
         this.dictionary = dictionary;
+        this.filter = filter;
+    }
+
+    PredicateFilter getFilter() {
+        return filter;
+    }
+
+    @Override
+    public int findPredicate(byte[] bytes, int offset, int length) {
+        return filter.findPredicate(dictionary, bytes, offset, length);
     }
 
     /** Returns a placeholder for the encoded term, valid until {@link #resolvePlaceholders}. */
-    int addTerm(byte[] bytes, int offset, int length) {
+    @Override
+    public int addTerm(byte[] bytes, int offset, int length) {
+        beginTerm().appendRange(bytes, offset, offset + length);
+        return endTerm();
+    }
+
+    /** Returns the buffer to which the caller appends a term in parts, before it calls {@link #endTerm}. */
+    TermBuffer beginTerm() {
         if (pendingCount == MAX_PENDING_TERMS || pendingBytes.getSize() >= MAX_PENDING_BYTES) {
             internPendingTerms();
         }
-        pendingBytes.appendRange(bytes, offset, offset + length);
+        return pendingBytes;
+    }
+
+    /** Returns a placeholder for the term appended since {@link #beginTerm}. */
+    int endTerm() {
         pendingEnds[pendingCount] = pendingBytes.getSize();
-        pendingHashes[pendingCount] = ByteStringTable.hashBytes(bytes, offset, length);
         return ~(ids.size() + pendingCount++);
     }
 
@@ -48,12 +69,13 @@ final class TermBatch {
 
     private void internPendingTerms() {
         ByteStringTable table = dictionary.getTable();
+        byte[] bytes = pendingBytes.getArray();
+        for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
+            pendingHashes[index] = ByteStringTable.hashBytes(bytes, start, pendingEnds[index] - start);
+        }
         table.prefetchEntries(pendingHashes, pendingCount);
-        int start = 0;
-        for (int index = 0; index < pendingCount; index++) {
-            ids.add(table.internBytes(
-                    pendingHashes[index], pendingBytes.getArray(), start, pendingEnds[index] - start));
-            start = pendingEnds[index];
+        for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
+            ids.add(table.internBytes(pendingHashes[index], bytes, start, pendingEnds[index] - start));
         }
         pendingCount = 0;
         pendingBytes.truncateTo(0);

@@ -20,9 +20,7 @@ final class TripleCollector {
 
     private static final int BLANK_NODE_SCOPE_BYTES = 12;
 
-    private final TermDictionary dictionary;
-    private final PredicateFilter filter;
-    private final TermBatch terms;
+    private final TermSink terms;
 
     private IntArrayList triples = new IntArrayList();
     private String url = "";
@@ -31,9 +29,7 @@ final class TripleCollector {
     private long expandedBytes;
     private long expansionLimitBytes;
 
-    TripleCollector(TermDictionary dictionary, PredicateFilter filter, TermBatch terms) {
-        this.dictionary = dictionary;
-        this.filter = filter;
+    TripleCollector(TermSink terms) {
         this.terms = terms;
     }
 
@@ -66,10 +62,9 @@ final class TripleCollector {
 
     /** Returns the id of the encoded predicate, or {@link TermDictionary#NONE} if its triples are dropped. */
     int findPredicate(byte[] bytes, int offset, int length) {
-        return filter.findPredicate(dictionary, bytes, offset, length);
+        return terms.findPredicate(bytes, offset, length);
     }
 
-    /** Returns a placeholder for the id of the encoded term; see {@link TermBatch}. */
     int internTerm(byte[] bytes, int offset, int length) {
         return terms.addTerm(bytes, offset, length);
     }

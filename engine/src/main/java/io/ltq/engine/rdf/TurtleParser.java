@@ -34,6 +34,10 @@ final class TurtleParser {
         predicates = new PredicateCache(input, collector);
     }
 
+    void clearPredicateCache() {
+        predicates.clearEntries();
+    }
+
     void parseBody(String url, byte[] body) {
         input.resetTo(body);
         names.startDocument(url);

@@ -1,6 +1,7 @@
 package io.ltq.engine.spi;
 
 import io.ltq.api.PodCredential;
+import io.ltq.engine.rdf.PredicateSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param credential null for an anonymous query
  * @param acceptedAtNanos a response whose request was sent after this time is fresh enough whatever its headers say
  * @param deadlineNanos when the query expects to stop waiting; a hint for shedding, never a reason to drop a request
+ * @param predicates the only predicates that the query uses; null if it needs whole bodies
  */
 public record FetchContext(
         String user,
@@ -17,4 +19,21 @@ public record FetchContext(
         long acceptedAtNanos,
         long deadlineNanos,
         int fetchTimeoutMs,
-        int maxAgeSeconds) {}
+        int maxAgeSeconds,
+        @Nullable PredicateSet predicates) {
+    /** Creates the context of a query that needs whole bodies. */
+    public FetchContext(
+            String user,
+            @Nullable PodCredential credential,
+            long acceptedAtNanos,
+            long deadlineNanos,
+            int fetchTimeoutMs,
+            int maxAgeSeconds) {
+        this(user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, null);
+    }
+
+    public FetchContext withPredicates(@Nullable PredicateSet newPredicates) {
+        return new FetchContext(
+                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, newPredicates);
+    }
+}

@@ -2,6 +2,10 @@ package io.ltq.engine.spi;
 
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.rdf.SourceDocument;
+import io.ltq.engine.rdf.TripleBlockWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The result of one request. Expected failures are values, so that the manifest can list them. */
 public sealed interface FetchResult {
@@ -12,6 +16,8 @@ public sealed interface FetchResult {
      * @param sentAtNanos a time on this process's monotonic clock that is not after the request was sent
      * @param sharedLifetimeNanos for how long after {@code sentAtNanos} this response may serve any query of any
      *     user, subject to that query's {@code maxAgeSeconds}; 0 if it may not
+     * @param projection if present, {@code body} is not the pod's but a block of its triples with these predicates, which
+     *     are those of the session's context; {@code sha256} is always that of the pod's body
      */
     record Fetched(
             byte[] body,
@@ -20,8 +26,41 @@ public sealed interface FetchResult {
             Access access,
             long fetchedAtMillis,
             long sentAtNanos,
-            long sharedLifetimeNanos)
-            implements FetchResult {}
+            long sharedLifetimeNanos,
+            @Nullable PredicateSet projection)
+            implements FetchResult {
+        /** Creates a result with the pod's body. */
+        public Fetched(
+                byte[] body,
+                String contentType,
+                byte[] sha256,
+                Access access,
+                long fetchedAtMillis,
+                long sentAtNanos,
+                long sharedLifetimeNanos) {
+            this(body, contentType, sha256, access, fetchedAtMillis, sentAtNanos, sharedLifetimeNanos, null);
+        }
+
+        /** Returns this document, found at {@code url}, as a block of triples if {@code writer} can write one. */
+        public Fetched projectTriples(String url, @Nullable PredicateSet predicates, TripleBlockWriter writer) {
+            byte[] block = predicates == null
+                    ? null
+                    : writer.writeBlock(new SourceDocument(url, contentType, body), predicates);
+            return block == null ? this : withBody(block, predicates);
+        }
+
+        public Fetched withBody(byte[] newBody, @Nullable PredicateSet newProjection) {
+            return new Fetched(
+                    newBody,
+                    contentType,
+                    sha256,
+                    access,
+                    fetchedAtMillis,
+                    sentAtNanos,
+                    sharedLifetimeNanos,
+                    newProjection);
+        }
+    }
 
     /** A redirect to {@code location}, an absolute http(s) IRI without a fragment. */
     record Redirected(String location) implements FetchResult {}

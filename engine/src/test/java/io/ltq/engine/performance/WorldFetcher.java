@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -31,6 +32,7 @@ final class WorldFetcher implements DocumentFetcher {
 
     private final World world;
     private final SimulatedScheduler clock;
+    private final TripleBlockWriter blockWriter = new TripleBlockWriter();
     private final List<Request> newRequests = new ArrayList<>();
     private final Queue<Delivery> deliveries = new PriorityQueue<>(Comparator.comparingLong(Delivery::dueAtMillis));
 
@@ -89,13 +91,17 @@ final class WorldFetcher implements DocumentFetcher {
         return switch (response.getStatus()) {
             case 200 ->
                 new FetchResult.Fetched(
-                        response.copyBody(),
-                        response.getContentType(),
-                        new byte[32],
-                        Access.ANONYMOUS,
-                        nowMillis,
-                        0,
-                        0);
+                                response.copyBody(),
+                                response.getContentType(),
+                                new byte[32],
+                                Access.ANONYMOUS,
+                                nowMillis,
+                                0,
+                                0)
+                        .projectTriples(
+                                delivery.request().url(),
+                                delivery.request().context().predicates(),
+                                blockWriter);
             case 301 -> new FetchResult.Redirected(requireNonNull(response.getLocation()));
             case 404 -> new FetchResult.Absent(404);
             default -> new FetchResult.Denied(response.getStatus());

@@ -120,7 +120,7 @@ class TurtleFuzzTest {
         }
     }
 
-    private static String generateDocument(Random random) {
+    static String generateDocument(Random random) {
         List<String> tokens = new ArrayList<>();
         for (String prefix : List.of("ex", "", "a", "true", "p.q", "base")) {
             tokens.add("@prefix " + prefix + ": <ns" + tokens.size() + "/> .");

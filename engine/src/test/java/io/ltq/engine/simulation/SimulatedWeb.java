@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Access;
 import io.ltq.api.ManifestEntry;
+import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
@@ -30,6 +31,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private final SimulatedScheduler scheduler;
     private final Map<String, FetchResult> responsesByPath = new HashMap<>();
     private final Map<String, FetchResult.Fetched> servedVersions = new HashMap<>();
+    private final TripleBlockWriter blockWriter = new TripleBlockWriter();
     private final List<String> requestedPaths = new ArrayList<>();
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
@@ -95,17 +97,18 @@ public final class SimulatedWeb implements DocumentFetcher {
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener) {
         openSessionCount++;
-        return new Session(listener);
+        return new Session(context, listener);
     }
 
-    private FetchResult serveRequest(String url, String path) {
+    /** Every other response is parsed here, as an owner would, so that each test meets both forms of a document. */
+    private FetchResult serveRequest(FetchContext context, String url, String path) {
         requestedPaths.add(path);
         FetchResult result = responsesByPath.containsKey(path) ? responsesByPath.get(path) : generator.apply(path);
         if (!(result instanceof FetchResult.Fetched fetched)) {
             return result;
         }
         servedVersions.put(url + " " + HexFormat.of().formatHex(fetched.sha256()), fetched);
-        return new FetchResult.Fetched(
+        FetchResult.Fetched document = new FetchResult.Fetched(
                 fetched.body(),
                 fetched.contentType(),
                 fetched.sha256(),
@@ -113,14 +116,19 @@ public final class SimulatedWeb implements DocumentFetcher {
                 scheduler.getEpochMillis(),
                 0,
                 0);
+        return requestedPaths.size() % 2 == 0
+                ? document
+                : document.projectTriples(url, context.predicates(), blockWriter);
     }
 
     /** Delivers results even after it is closed, which the contract allows. */
     private final class Session implements FetchSession {
+        private final FetchContext context;
         private final FetchListener listener;
         private final Map<Integer, String> queuedUrls = new LinkedHashMap<>();
 
-        Session(FetchListener listener) {
+        Session(FetchContext context, FetchListener listener) {
+            this.context = context;
             this.listener = listener;
         }
 
@@ -133,7 +141,7 @@ public final class SimulatedWeb implements DocumentFetcher {
         public void flushRequests() {
             queuedUrls.forEach((requestId, url) -> {
                 String path = url.replace(ORIGIN, "");
-                FetchResult result = serveRequest(url, path);
+                FetchResult result = serveRequest(context, url, path);
                 scheduler.schedule(
                         () -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
             });

@@ -33,6 +33,9 @@ public final class Waiter {
     /** When it last joined a request, on the monotonic clock. */
     long joinedAtNanos;
 
+    /** Whether {@link #url} is spelled as it was requested, so that it is the document's base IRI. */
+    boolean hasRequestedSpelling;
+
     int retryCount;
     boolean faultDelayed;
     /** Set once an anonymous response could not stand in for the credential. */
@@ -51,6 +54,10 @@ public final class Waiter {
 
     public boolean isUrgent() {
         return urgent;
+    }
+
+    public void setRequestedIri(String iri) {
+        hasRequestedSpelling = iri.equals(url.text());
     }
 
     public PodLocator getLocator() {

@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -18,6 +19,7 @@ final class WaiterOutcomes {
     private final SchedulerHost host;
     private final RunningClock clock;
     private final FetchCounters counters;
+    private final TripleBlockWriter blockWriter = new TripleBlockWriter();
 
     WaiterOutcomes(SchedulerHost host, RunningClock clock, FetchCounters counters) {
         this.host = host;
@@ -34,12 +36,19 @@ final class WaiterOutcomes {
                 : result;
         try {
             if (!waiter.requester.isClosed()) {
-                waiter.requester.listener.onResult(waiter.requestId, reported);
+                waiter.requester.listener.onResult(waiter.requestId, projectResult(waiter, reported));
             }
         } catch (RuntimeException e) {
             // Other sessions wait for the same response, and the caller is in the middle of updating their pod.
             LOG.error("A fetch listener failed", e);
         }
+    }
+
+    /** Replaces a body, while it is in the processor's cache, with the triples that the waiter's query uses. */
+    private FetchResult projectResult(Waiter waiter, FetchResult result) {
+        return waiter.hasRequestedSpelling && result instanceof FetchResult.Fetched document
+                ? document.projectTriples(waiter.url.text(), waiter.requester.context.predicates(), blockWriter)
+                : result;
     }
 
     /** Ends a waiter without a result. */

@@ -53,6 +53,9 @@ public final class Frames {
     /** To the executor: the bytes that the oldest unanswered {@link #READ_BODY} asked for. */
     public static final byte BODY_CHUNK = 11;
 
+    /** To the owner: the predicates of the sessions that are opened from now on. Until then, they need whole bodies. */
+    public static final byte USE_PREDICATES = 16;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */

@@ -33,6 +33,13 @@ final class BatchParser {
         byteCount += source.body().length;
     }
 
+    /** Adds a document that its pod's owner has parsed. */
+    void addBlock(int documentIndex, int urlTerm, byte[] block, DocumentOutcome outcome) {
+        parser.scanBlock(urlTerm, block, triples);
+        entries.add(new Entry(documentIndex, outcome, ParseResult.PARSED, triples.size()));
+        byteCount += block.length;
+    }
+
     /** Returns the size of the bodies in the current batch. */
     int getByteCount() {
         return byteCount;

@@ -6,8 +6,10 @@ import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.DocumentIndexCache;
 import io.ltq.engine.rdf.DocumentIndexCache.SharedIndex;
+import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
+import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.SourceDocument;
@@ -22,8 +24,8 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Requests one query's documents and parses the responses. Small bodies are parsed on the query's thread; large ones
- * and JSON-LD are indexed on another. Confined to the query's thread.
+ * Requests one query's documents and parses the responses. Most arrive as blocks of triples. Of the bodies, small
+ * ones are parsed on the query's thread; large ones and JSON-LD are indexed on another. Confined to the query's thread.
  */
 public final class DocumentLoader {
     /** The cost of handling one response, in the steps by which traversal is sliced. */
@@ -63,11 +65,12 @@ public final class DocumentLoader {
         dictionary = projection.getDictionary();
         indexCache = resources.indexCache();
         user = context.user();
-        parser = new BatchParser(projection.createParser(), listener);
+        PredicateFilter filter = projection.createFilter();
+        parser = new BatchParser(new DocumentParser(dictionary, filter), listener);
         results = new ResultQueue(wakeUpAction);
         completions = new CompletionQueue(wakeUpAction);
         indexReader = new IndexedDocumentReader(projection, resources, completions, listener, this::releaseIndex);
-        session = resources.fetcher().openSession(context, results);
+        session = resources.fetcher().openSession(context.withPredicates(filter.getPredicates()), results);
         contexts = new ContextLoader(session);
     }
 
@@ -171,9 +174,13 @@ public final class DocumentLoader {
     }
 
     private void parseDocument(int documentIndex, FetchResult.Fetched fetched) {
-        SourceDocument source = new SourceDocument(decodeUrl(documentIndex), fetched.contentType(), fetched.body());
         DocumentOutcome.Read outcome =
                 DocumentOutcome.Read.of(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
+        if (fetched.projection() != null) {
+            parser.addBlock(documentIndex, urlTermsByDocumentIndex[documentIndex], fetched.body(), outcome);
+            return;
+        }
+        SourceDocument source = new SourceDocument(decodeUrl(documentIndex), fetched.contentType(), fetched.body());
         if (source.body().length >= IndexedDocument.MIN_BODY_BYTES || isJsonLd(source.contentType())) {
             indexDocument(new IndexRequest(documentIndex, source, outcome), 0);
         } else {

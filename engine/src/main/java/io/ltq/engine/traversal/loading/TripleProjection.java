@@ -3,7 +3,6 @@ package io.ltq.engine.traversal.loading;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.evaluation.TripleSelector;
-import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.TermDictionary;
@@ -32,13 +31,11 @@ public final class TripleProjection {
         return dictionary;
     }
 
-    /** Creates a parser that keeps at least the selected triples. */
-    DocumentParser createParser() {
+    /** Creates a filter that keeps at least the selected triples. */
+    PredicateFilter createFilter() {
         IntSet predicates = new IntOpenHashSet();
         selectors.forEach(selector -> predicates.add(selector.predicate()));
-        return new DocumentParser(
-                dictionary,
-                predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates));
+        return predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates);
     }
 
     /** Returns cursors that together yield the selected triples of {@code document}. */

@@ -1,0 +1,76 @@
+package io.ltq.engine.rdf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.Charset;
+import java.util.Locale;
+import org.apache.jena.atlas.web.ContentType;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the parser for each body's content type, with one {@link TermSink}. Confined to one thread. */
+final class DocumentScanner {
+    private final TripleCollector collector;
+    private final TurtleParser turtleParser;
+
+    // Nearly all documents have one Content-Type, so the last one's meaning is kept.
+    private String contentType = "";
+    private @Nullable RdfSyntax syntax;
+    private Charset charset = UTF_8;
+
+    DocumentScanner(TermSink terms) {
+        collector = new TripleCollector(terms);
+        turtleParser = new TurtleParser(collector);
+    }
+
+    /** Must be called when the sink begins to number predicates differently. */
+    void clearPredicateCache() {
+        turtleParser.clearPredicateCache();
+    }
+
+    /** Appends the sink's numbers for each kept triple to {@code triples}, or nothing unless the whole body parses. */
+    ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
+        int initialSize = triples.size();
+        try {
+            RdfSyntax documentSyntax = selectSyntax(document.contentType());
+            // XML declares its encoding itself.
+            byte[] body = charset.equals(UTF_8) || documentSyntax == RdfSyntax.RDF_XML
+                    ? document.body()
+                    : new String(document.body(), charset).getBytes(UTF_8);
+            collector.startDocument(document, triples);
+            if (documentSyntax == RdfSyntax.TURTLE || documentSyntax == RdfSyntax.N_TRIPLES) {
+                turtleParser.parseBody(document.url(), body);
+            } else {
+                new JenaParser(collector, contexts).parseBody(document.url(), documentSyntax, body);
+            }
+            return ParseResult.PARSED;
+        } catch (ParseAbortedException e) {
+            triples.size(initialSize);
+            return e.getResult();
+        }
+    }
+
+    private RdfSyntax selectSyntax(String newContentType) {
+        if (!newContentType.equals(contentType)) {
+            charset = parseCharset(newContentType);
+            syntax = RdfSyntax.findByContentType(newContentType);
+            contentType = newContentType;
+        }
+        if (syntax == null) {
+            throw new ParseAbortedException(new ParseResult.Malformed("not an RDF media type: " + contentType));
+        }
+        return syntax;
+    }
+
+    private static Charset parseCharset(String contentType) {
+        try {
+            String name = ContentType.create(
+                            contentType.toLowerCase(Locale.ROOT).replace("\"", ""))
+                    .getCharset();
+            return name == null ? UTF_8 : Charset.forName(name);
+        } catch (RuntimeException e) {
+            throw new ParseAbortedException(
+                    new ParseResult.Malformed("unsupported charset in " + contentType + ": " + e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.ltq.engine.rdf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * The triples of one document whose predicates are in a {@link PredicateSet}, in a form that needs no parsing. Nodes
+ * exchange it, so all releases in a cluster must agree on it. A block is a sequence of terms in {@link TermEncoding}:
+ *
+ * <pre>
+ * 1 byte    role: SUBJECT, or the number of the predicate that links the last subject to this object
+ * 1 byte    omission: below XSD_OMISSION, the number of leading bytes that the term shares with the document's URL;
+ *           XSD_OMISSION + n, the XSD namespace before the last n bytes
+ * 2 bytes   length of the rest, big-endian
+ *           the rest of the term
+ * </pre>
+ */
+final class TripleBlock {
+    static final int SUBJECT = 0;
+    static final int MAX_PREDICATE_COUNT = 0xFF;
+    static final int MAX_TERM_BYTES = 0xFFFF;
+
+    private static final int HEADER_BYTES = 4;
+    private static final int XSD_OMISSION = 232;
+    private static final int MAX_XSD_NAME_BYTES = 0xFF - XSD_OMISSION;
+    private static final byte[] XSD_NAMESPACE = "http://www.w3.org/2001/XMLSchema#".getBytes(UTF_8);
+
+    private TripleBlock() {}
+
+    /** Appends the term that {@code bytes} holds from {@code start} to {@code end}. */
+    static void appendTerm(int role, byte[] bytes, int start, int end, byte[] url, TermBuffer block) {
+        int nameStart = findXsdName(bytes, start, end);
+        if (nameStart >= 0) {
+            appendHeader(role, XSD_OMISSION + end - nameStart, end - start - XSD_NAMESPACE.length, block);
+            block.appendRange(bytes, start, nameStart - XSD_NAMESPACE.length);
+            block.appendRange(bytes, nameStart, end);
+            return;
+        }
+        int maxSharedLength = Math.min(url.length, XSD_OMISSION - 1);
+        int mismatchIndex = Arrays.mismatch(bytes, start, end, url, 0, maxSharedLength);
+        int sharedLength = mismatchIndex < 0 ? maxSharedLength : mismatchIndex;
+        appendHeader(role, sharedLength, end - start - sharedLength, block);
+        block.appendRange(bytes, start + sharedLength, end);
+    }
+
+    /**
+     * Appends the triples of {@code block} to {@code triples}, with placeholders of {@code terms} for subjects and
+     * objects. The document's URL starts at {@code urlStart} in {@code urlBytes}.
+     */
+    static void readTriples(byte[] block, byte[] urlBytes, int urlStart, TermBatch terms, IntArrayList triples) {
+        int subject = TermDictionary.NONE;
+        for (int position = 0; position < block.length; ) {
+            int role = block[position] & 0xFF;
+            int omission = block[position + 1] & 0xFF;
+            int start = position + HEADER_BYTES;
+            position = start + (((block[position + 2] & 0xFF) << Byte.SIZE) | (block[position + 3] & 0xFF));
+            TermBuffer term = terms.beginTerm();
+            if (omission < XSD_OMISSION) {
+                term.appendRange(urlBytes, urlStart, urlStart + omission);
+                term.appendRange(block, start, position);
+            } else {
+                int nameStart = position - (omission - XSD_OMISSION);
+                term.appendRange(block, start, nameStart);
+                term.appendBytes(XSD_NAMESPACE);
+                term.appendRange(block, nameStart, position);
+            }
+            if (role == SUBJECT) {
+                subject = terms.endTerm();
+            } else {
+                triples.add(subject);
+                triples.add(terms.getFilter().getTerm(role));
+                triples.add(terms.endTerm());
+            }
+        }
+    }
+
+    private static void appendHeader(int role, int omission, int length, TermBuffer block) {
+        block.appendByte(role);
+        block.appendByte(omission);
+        block.appendByte(length >>> Byte.SIZE);
+        block.appendByte(length);
+    }
+
+    /** Returns the index after the XSD namespace if the term is a literal that ends with a name in it, else -1. */
+    private static int findXsdName(byte[] bytes, int start, int end) {
+        if (start == end || bytes[start] != TermEncoding.LITERAL) {
+            return -1;
+        }
+        int nameStart = ByteSearch.findEither(bytes, Math.max(start, end - MAX_XSD_NAME_BYTES - 1), end, '#', '#') + 1;
+        int namespaceStart = nameStart - XSD_NAMESPACE.length;
+        boolean isXsdName = nameStart <= end
+                && namespaceStart > start
+                && Arrays.equals(bytes, namespaceStart, nameStart, XSD_NAMESPACE, 0, XSD_NAMESPACE.length);
+        return isXsdName ? nameStart : -1;
+    }
+}

@@ -1,0 +1,107 @@
+package io.ltq.engine.rdf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A block must yield exactly the triples that parsing its body yields. */
+class TripleBlockTest {
+    private static final String URL = "https://pod.test/posts/é";
+
+    private final TermDictionary dictionary = new TermDictionary();
+    private final TripleBlockWriter writer = new TripleBlockWriter();
+
+    @Test
+    void agreesWithParserOnRandomDocumentsAndChangingPredicates() {
+        int tripleCount = 0;
+        for (int seed = 0; seed < 2_000; seed++) {
+            Random random = new Random(seed);
+            // The padding keeps the block smaller than its body.
+            SourceDocument document = createTurtle(URL, TurtleFuzzTest.generateDocument(random) + " ".repeat(20_000));
+            IntArrayList allTriples = parseBody(document, PredicateFilter.ALL);
+            for (int query = 0; query < 2; query++) {
+                IntArrayList predicates = IntArrayList.toList(IntStream.range(0, allTriples.size() / 3)
+                        .map(index -> allTriples.getInt(3 * index + 1))
+                        .filter(predicate -> random.nextBoolean()));
+                tripleCount += assertBlockAgrees(document, PredicateFilter.of(dictionary, predicates));
+            }
+        }
+        assertThat(tripleCount).isGreaterThan(10_000);
+    }
+
+    @Test
+    void keepsTermsAtTheLimitsOfEachHeaderField() {
+        PredicateFilter filter = createFilter(TripleBlock.MAX_PREDICATE_COUNT);
+        for (int length = 0; length < TripleBlock.MAX_PREDICATE_COUNT; length++) {
+            String name = "n".repeat(length);
+            String xsdIri = "http://www.w3.org/2001/XMLSchema#" + name;
+            String text = "<> <urn:p%d> <#it>, ''^^<%s>, '%s', <%s>, '%s' ."
+                    .formatted(length, xsdIri, xsdIri, xsdIri, name.repeat(200));
+            assertThat(assertBlockAgrees(createTurtle(URL + name, text), filter))
+                    .isEqualTo(5);
+        }
+    }
+
+    @Test
+    void leavesOtherBodiesToTheQuery() {
+        String triple = "<#it> <urn:p0> 1 .";
+        assertThat(writeBlock(createTurtle(URL, triple), 1)).isNotNull();
+        assertThat(writeBlock(createTurtle(URL, triple), TripleBlock.MAX_PREDICATE_COUNT + 1))
+                .as("too many predicates")
+                .isNull();
+        assertThat(writeBlock(createTurtle(URL, triple + " <"), 1))
+                .as("malformed")
+                .isNull();
+        assertThat(writeBlock(createTurtle(URL, triple + " ".repeat(IndexedDocument.MIN_BODY_BYTES)), 1))
+                .as("large body")
+                .isNull();
+        assertThat(writeBlock(createTurtle(URL + "n".repeat(TripleBlock.MAX_TERM_BYTES), triple), 1))
+                .as("long term")
+                .isNull();
+        assertThat(writeBlock(createTurtle(URL, "PREFIX : <urn:" + "n".repeat(500) + "> :a <urn:p0> :b, :c ."), 1))
+                .as("large block")
+                .isNull();
+        assertThat(writeBlock(new SourceDocument(URL, "application/trig", triple.getBytes(UTF_8)), 1))
+                .as("other syntax")
+                .isNull();
+    }
+
+    /** Returns the number of triples. */
+    private int assertBlockAgrees(SourceDocument document, PredicateFilter filter) {
+        DocumentParser parser = new DocumentParser(dictionary, filter);
+        IntArrayList actual = new IntArrayList();
+        parser.scanBlock(
+                dictionary.internIri(document.url()), writer.writeBlock(document, filter.getPredicates()), actual);
+        parser.resolveTerms(actual);
+        assertThat(actual.toIntArray())
+                .as(() -> new String(document.body(), UTF_8).strip())
+                .isEqualTo(parseBody(document, filter).toIntArray());
+        return actual.size() / 3;
+    }
+
+    private IntArrayList parseBody(SourceDocument document, PredicateFilter filter) {
+        IntArrayList triples = new IntArrayList();
+        new DocumentParser(dictionary, filter).parseDocument(document, JsonLdContexts.EMPTY, triples);
+        return triples;
+    }
+
+    private byte @Nullable [] writeBlock(SourceDocument document, int predicateCount) {
+        return writer.writeBlock(document, createFilter(predicateCount).getPredicates());
+    }
+
+    private PredicateFilter createFilter(int predicateCount) {
+        return PredicateFilter.of(
+                dictionary,
+                IntArrayList.toList(
+                        IntStream.range(0, predicateCount).map(index -> dictionary.internIri("urn:p" + index))));
+    }
+
+    private static SourceDocument createTurtle(String url, String text) {
+        return new SourceDocument(url, "text/turtle", text.getBytes(UTF_8));
+    }
+}
