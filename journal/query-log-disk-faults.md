@@ -15,12 +15,36 @@ earlier evaluation reproduced both. The same command line must nevertheless rest
 | A counter of starts, on disk and in ZooKeeper | It misses a copy taken during the last run. |
 | A sequence number advanced every 500 ms, on disk and then in ZooKeeper | Chosen. It costs two small syncs and two ZooKeeper writes per second and node. |
 
-A copy from after the last ZooKeeper write still passes. Closing that window would need a ZooKeeper write per commit, or a
-recovery that waits for all three bookies after any crash.
+A copy from after the last ZooKeeper write still passes; the next section deals with it.
 
 A disk that is not current gets a new bookie id and the next of seven ports. Ports alone fail at the eighth disk, because
 BookKeeper's requests do not name the bookie. So the bookie also states its id in a handshake, and the client checks it against
 its registry. With that check disabled, `BookieConnectionTest` reads a ledger from an empty bookie without an error.
+
+## Copies that pass as current
+
+Let bookies A and B acknowledge an entry that C never received. B returns with a copy of its disk from just before, and A is
+down. B and C then see exactly what they would see if the entry had never been written. No protocol can both proceed in the
+second case and be right in the first, unless something outside the three disks knows of every acknowledgement.
+
+| Option | Outcome |
+| --- | --- |
+| A ZooKeeper write per commit | 1,500 writes a second at 60 nodes, and no appends during an election |
+| Compare inode numbers and the boot id | Recognizes `cp`, but not a rolled-back volume |
+| Wait for the third bookie, but only for a while | The same wrong answer, later |
+| Distrust a restarted bookie until its ledgers close | One crash in the 30 s after a restart would block takeovers on three nodes |
+| Distrust only its denials, and only of entries that can predate the restart | Chosen |
+
+`RestartGuard` makes the bookie reply "unknown" instead of "no such entry", which BookKeeper's client already counts as no reply.
+Two things end the doubt: a new entry from the writer, since entries are sent in order, or the entry lists of all other bookies.
+The lists are read after a fence. Without it, an entry could still wait in the socket of a paused bookie and complete a quorum
+with the lost acknowledgement afterwards.
+
+The old disk can have lost two more things. A fence is restored from the ledger's state in ZooKeeper, which changes before any
+fence is sent. Copies made by repair are restored by clearing the ledger's `verified` mark. `UndetectedOldDiskTest` has all three cases.
+
+The cost is the same as for [coordinators](coordinator-restart.md): after a crash of everything, unfinished queries wait for the
+third bookie or its replacement, where two used to suffice.
 
 ## Other defects of the defaults
 
@@ -49,7 +73,7 @@ Three node processes wrote 150 records a second each, one of them on a file syst
 | ZooKeeper down for 12 s | All nodes kept their rate, new queries included; the slowest append took 52 ms. |
 | Afterwards | All 517 ended logs were read with their full record count. |
 
-Power loss was not tested, only SIGKILL of all nodes under load and a journal with a torn entry.
+
 
 ## Storage engine and metadata
 

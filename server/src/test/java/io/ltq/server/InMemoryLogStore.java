@@ -4,7 +4,12 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.QueryLogStore;
+import io.ltq.cluster.log.QueryLogStore.LogWriter;
+import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
+import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.engine.spi.QueryLog;
+import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +24,7 @@ final class InMemoryLogStore implements QueryLogStore {
         private final List<byte[]> records = new ArrayList<>();
         private LogWriter writer;
         private boolean fenced;
+        private long appendedAtNanos;
 
         synchronized LogWriter getWriter() {
             return writer;
@@ -27,8 +33,10 @@ final class InMemoryLogStore implements QueryLogStore {
 
     private final Map<String, StoredLog> logs;
     private final Member self;
+    private final TimeSource clock;
 
-    InMemoryLogStore(Map<String, StoredLog> logs, Member self) {
+    InMemoryLogStore(Map<String, StoredLog> logs, Member self, TimeSource clock) {
+        this.clock = clock;
         this.logs = logs;
         this.self = self;
     }
@@ -51,10 +59,10 @@ final class InMemoryLogStore implements QueryLogStore {
     }
 
     @Override
-    public CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer) {
+    public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
         return accessLog(queryId, log -> {
             log.fenced |= log.writer.equals(writer);
-            return List.copyOf(log.records);
+            return new RecoveredLog(List.copyOf(log.records), Duration.ofNanos(clock.getNanos() - log.appendedAtNanos));
         });
     }
 
@@ -76,6 +84,7 @@ final class InMemoryLogStore implements QueryLogStore {
                 return accessLog(queryId, unused -> {
                     requireWriter(!log.fenced && log.writer.equals(writer));
                     log.records.add(record);
+                    log.appendedAtNanos = clock.getNanos();
                     return null;
                 });
             }

@@ -188,11 +188,7 @@ class QueryRoutingTest {
         assertThat(cluster.getClaimCount(original.getJson().path("id").asText()))
                 .isZero();
         cluster.clock.advanceTime(Duration.ofMinutes(1));
-        if (executorLost) {
-            // The peer cannot tell that its clock agrees with the executor's, so the log store decides.
-            assertThat(peer.client().get(path).status()).isEqualTo(200);
-            cluster.deleteLogs();
-        }
+
         peer.client().get(path).assertProblem(ErrorCode.QUERY_NOT_FOUND, "retention");
     }
 

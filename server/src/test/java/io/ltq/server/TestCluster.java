@@ -65,7 +65,7 @@ final class TestCluster implements AutoCloseable {
                 () -> membersWithoutMemory.contains(self) ? 1 : 0,
                 () -> peerLoads));
         MeterRegistry registry = new SimpleMeterRegistry();
-        ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self), readiness);
+        ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock), readiness);
         QueryService service = resources.addResource(
                 new QueryService(cluster, engine, admission, new LocalQueries(RETENTION, 0, clock), registry));
         ApiServer server = resources.addResource(new ApiServer(
@@ -84,10 +84,6 @@ final class TestCluster implements AutoCloseable {
         }
         members.add(self);
         return new TestNode(self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness);
-    }
-
-    void deleteLogs() {
-        logs.clear();
     }
 
     int getClaimCount(String queryId) {

@@ -4,21 +4,27 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.log.QueryLogStore.LogWriter;
+import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
+import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.BookieConfig;
 import io.ltq.cluster.log.bookie.BookieSupervisor;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.ledger.LedgerRotation;
+import io.ltq.cluster.log.ledger.LogContent;
 import io.ltq.cluster.log.ledger.LogReader;
 import io.ltq.cluster.log.ledger.SlotLog;
 import io.ltq.cluster.log.ledger.WriteCounters;
 import io.ltq.cluster.log.ledger.WriterContext;
 import io.ltq.cluster.log.maintenance.AssignedLedgers;
+import io.ltq.cluster.log.maintenance.BookieCatchUp;
 import io.ltq.cluster.log.maintenance.LedgerRepair;
 import io.ltq.cluster.log.maintenance.LedgerRetention;
 import io.ltq.cluster.log.maintenance.MaintenanceConfig;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.CatalogLedgerManager;
+import io.ltq.cluster.log.metadata.ClusterClock;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
@@ -47,6 +53,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     private final BookieRegistry registry;
     private final LedgerCatalog catalog;
     private final ClaimStore claims;
+    private final ClusterClock clusterClock;
     private final LogReader reader;
     private final LedgerRotation rotation;
     private final LedgerRetention retention;
@@ -62,11 +69,18 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         registry = resources.register(new BookieRegistry(store));
         catalog = new LedgerCatalog(store);
         claims = new ClaimStore(store, catalog);
+        clusterClock = new ClusterClock(store, tuning.clock());
         LedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
         BookieSecurity security = BookieSecurity.of(config.host(), config.certificates());
 
         BookieConfig bookieConfig = new BookieConfig(
-                config.nodeId(), config.incarnation(), config.host(), config.firstPort(), config.directory(), security);
+                config.nodeId(),
+                config.incarnation(),
+                config.host(),
+                config.firstPort(),
+                config.directory(),
+                security,
+                tuning.clock());
         BookieSupervisor bookie = resources.register(
                 new BookieSupervisor(bookieConfig, store, registry, ledgerManager, tuning.diskSpaceProbe()));
         bookie.superviseBookie();
@@ -80,20 +94,25 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 tuning.commitInterval(),
                 config.retention(),
                 tuning.clock(),
+                clusterClock,
                 writeCounters);
         rotation = resources.register(new LedgerRotation(
                 client, catalog, context, () -> LedgerOwner.generateOwner(config.nodeId(), config.incarnation())));
         AssignedLedgers assigned = new AssignedLedgers(config.nodeId(), registry, catalog);
         MaintenanceConfig maintenance =
                 new MaintenanceConfig(config.copyCount(), config.retention(), tuning.absenceTimeout(), tuning.clock());
-        retention = new LedgerRetention(client, catalog, registry, maintenance);
-        repair = new LedgerRepair(new LedgerCopier(client), catalog, registry, maintenance);
+        retention = new LedgerRetention(client, catalog, registry, clusterClock, maintenance);
+        LedgerCopier copier = new LedgerCopier(client);
+        repair = new LedgerRepair(copier, catalog, registry, maintenance);
+        BookieCatchUp catchUp = new BookieCatchUp(bookie.getRestartGuard(), copier, catalog, bookie::listCurrentDisks);
 
         executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
+        executors.repeatTask("catch-up", BookieCatchUp.INTERVAL, catchUp::runNextComparison);
         executors.repeatTask("rotation", LedgerRotation.INTERVAL, rotation::maintainLedgers);
         executors.repeatTask(
                 "repair", AssignedLedgers.REFRESH_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
         executors.repeatTask("retention", AssignedLedgers.REFRESH_INTERVAL, () -> {
+            clusterClock.synchronizeClock();
             assigned.refreshLedgers();
             retention.expireLedgers(assigned.getLedgers());
             claims.deleteExpiredClaims(assigned::isAssigned);
@@ -148,7 +167,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer) {
+    public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
         return executors.submitRead(() -> recoverLog(QueryId.parseId(queryId), writer));
     }
 
@@ -157,17 +176,18 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         return executors.submitRead(() -> takeOverLog(QueryId.parseId(queryId), writer));
     }
 
-    private List<byte[]> recoverLog(QueryId id, LogWriter writer) {
+    private RecoveredLog recoverLog(QueryId id, LogWriter writer) {
         ClaimStore.Claim claim = claims.findClaim(id);
         if (!claim.writer().equals(writer)) {
             throw createClaimConflict();
         }
         boolean isOwnLog = writer.nodeId().equals(config.nodeId()) && writer.incarnation() == config.incarnation();
-        return reader.recoverRecords(claim.location(), isOwnLog);
+        LogContent content = reader.recoverRecords(claim.location(), isOwnLog);
+        return new RecoveredLog(content.records(), clusterClock.measureAge(content.timestampMillis()));
     }
 
     private WritableLog takeOverLog(QueryId id, LogWriter writer) {
-        List<byte[]> records = recoverLog(id, writer);
+        List<byte[]> records = recoverLog(id, writer).records();
         SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
         try {
             LogFailures.awaitResults(

@@ -1,6 +1,7 @@
 package io.ltq.cluster.log;
 
 import io.ltq.engine.spi.QueryLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,6 +14,13 @@ import java.util.concurrent.CompletableFuture;
 public interface QueryLogStore {
     /** A log that this process may write, with the records of its earlier executors. */
     record WritableLog(String queryId, QueryLog log, List<byte[]> earlierRecords) {}
+
+    /**
+     * A log to which nothing can be appended.
+     *
+     * @param age a lower bound of the time since the last record was written, which no wall clock affects
+     */
+    record RecoveredLog(List<byte[]> records, Duration age) {}
 
     /** The process that last had the right to write a log; {@code generation} counts the claims so far. */
     record LogWriter(String nodeId, long incarnation, int generation) {}
@@ -30,7 +38,7 @@ public interface QueryLogStore {
      * that fences its ledger and so stops the other queries in it. It is therefore for a writer that has left the
      * cluster or has given up this query.
      */
-    CompletableFuture<List<byte[]>> recoverRecords(String queryId, LogWriter writer);
+    CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer);
 
     /** Recovers the records and makes this process the writer; {@code unavailable} if {@code writer} was replaced. */
     CompletableFuture<WritableLog> claimLog(String queryId, LogWriter writer);

@@ -129,7 +129,7 @@ class DiskFaultTest extends LogClusterTestBase {
 
         cluster.startNodes("a");
 
-        assertThat(cluster.claimLog("a", queryId).earlierRecords()).containsExactlyElementsOf(RECORDS);
+        assertThat(cluster.awaitClaim("a", queryId).earlierRecords()).containsExactlyElementsOf(RECORDS);
     }
 
     @Test

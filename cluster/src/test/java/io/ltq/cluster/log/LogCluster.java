@@ -11,10 +11,13 @@ import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.coordinator.CoordinatorConfig;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.DiskSpace;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.engine.spi.TimeSource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,10 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.awaitility.Awaitility;
 
@@ -105,6 +110,25 @@ final class LogCluster implements AutoCloseable {
         clockOffsetNanos.addAndGet(duration.toNanos());
     }
 
+    /** Advances the cluster clock, which misses a step of the local clock that coincides with its write. */
+    void advanceClusterClock(Duration duration) {
+        long targetMillis = readClusterMillis() + duration.toMillis();
+        while (readClusterMillis() < targetMillis) {
+            advanceClock(duration);
+            int version = readClusterClock().version();
+            waitUntil(() ->
+                    readClusterMillis() >= targetMillis || readClusterClock().version() >= version + 2);
+        }
+    }
+
+    private long readClusterMillis() {
+        return MetadataJson.decodeValue(readClusterClock().data(), Long.class);
+    }
+
+    private MetadataStore.Node readClusterClock() {
+        return getMetadata().readNode("/clock").orElseThrow();
+    }
+
     /** Advances the clock by {@code step} before each evaluation of {@code condition}. */
     void advanceClockUntil(Duration step, Callable<Boolean> condition) {
         waitUntil(() -> {
@@ -174,6 +198,29 @@ final class LogCluster implements AutoCloseable {
                 .forEach(CompletableFuture::join);
     }
 
+    /** Stops the writer of a query and leaves its ledger open, as a crash would. */
+    void crashWriter(String nodeId, String queryId) {
+        LedgerMetadata openLedger = findFirstLedger(queryId).orElseThrow();
+        stopNodes(nodeId);
+        LedgerCatalog catalog = new LedgerCatalog(getMetadata());
+        waitUntil(() -> catalog.findLedger(openLedger.getLedgerId())
+                .flatMap(closed -> catalog.updateLedger(openLedger, closed.getVersion()))
+                .isPresent());
+    }
+
+    /** Copies the files of a bookie without the marker of its disk, so that the copy passes as current. */
+    Path copyStorage(String nodeId) throws IOException {
+        Path copy = Files.createTempDirectory(directory, "copy");
+        FileUtils.copyDirectory(getDirectory(nodeId).resolve("bookie").toFile(), copy.toFile());
+        return copy;
+    }
+
+    void restoreStorage(String nodeId, Path copy) throws IOException {
+        Path storage = getDirectory(nodeId).resolve("bookie");
+        FileUtils.deleteDirectory(storage.toFile());
+        Files.move(copy, storage);
+    }
+
     /** Returns an open log on {@code nodeId} in which {@code records} are durable. */
     WritableLog writeLog(String nodeId, List<byte[]> records) {
         WritableLog created = getNode(nodeId).createLog().join();
@@ -186,6 +233,21 @@ final class LogCluster implements AutoCloseable {
         return store.findWriter(queryId)
                 .thenCompose(writer -> store.claimLog(queryId, writer))
                 .join();
+    }
+
+    /** Repeats a claim while it is {@code unavailable}, as it is until restarted bookies have compared their copies. */
+    WritableLog awaitClaim(String nodeId, String queryId) {
+        AtomicReference<WritableLog> claimed = new AtomicReference<>();
+        waitUntil(() -> claimed.compareAndSet(null, claimLog(nodeId, queryId)));
+        return claimed.get();
+    }
+
+    /** Closes the first ledger of a query whose log is closed, and waits until all its copies are complete. */
+    void awaitVerifiedLedger(String queryId) {
+        advanceClockUntil(
+                Duration.ofSeconds(2),
+                () -> findFirstLedger(queryId).orElseThrow().isClosed());
+        waitUntil(() -> LedgerAttributes.isVerified(findFirstLedger(queryId).orElseThrow()));
     }
 
     void assertReadable(String nodeId, String queryId, List<byte[]> expected) {

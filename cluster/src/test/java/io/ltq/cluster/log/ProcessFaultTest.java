@@ -46,7 +46,11 @@ class ProcessFaultTest extends LogClusterTestBase {
 
         cluster.startNodes("a", "b", "c");
 
-        processes.forEach(process -> assertRecovered(process, claimLogs("a", process)));
+        processes.forEach(process -> assertRecovered(
+                process,
+                Maps.toMap(
+                        process.getRecordCounts().keySet(),
+                        queryId -> cluster.awaitClaim("a", queryId).earlierRecords())));
     }
 
     @Test

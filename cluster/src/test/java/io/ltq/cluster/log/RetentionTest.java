@@ -3,17 +3,29 @@ package io.ltq.cluster.log;
 import static io.ltq.cluster.log.LogCluster.appendRecords;
 import static io.ltq.cluster.log.LogCluster.assertFailure;
 import static io.ltq.cluster.log.LogCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.maintenance.AssignedLedgers;
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest extends LogClusterTestBase {
+    private static final String PRIVATE_ROW = "a row of a private document";
+
     @BeforeEach
     void startSingleNode() throws IOException {
         cluster.setCopyCount(1);
@@ -48,14 +60,8 @@ class RetentionTest extends LogClusterTestBase {
     void deletesLedgerAfterRetentionAndNotBefore() {
         WritableLog log = cluster.writeLog("a", RECORDS);
         log.log().close();
-        cluster.advanceClockUntil(
-                Duration.ofSeconds(2),
-                () -> cluster.findFirstLedger(log.queryId()).orElseThrow().isClosed());
-        waitUntil(() -> cluster.findFirstLedger(log.queryId())
-                .orElseThrow()
-                .getCustomMetadata()
-                .containsKey("verified"));
-        cluster.advanceClock(LogCluster.RETENTION.minusMinutes(1));
+        cluster.awaitVerifiedLedger(log.queryId());
+        cluster.advanceClusterClock(LogCluster.RETENTION.minusMinutes(1));
         Awaitility.await()
                 .during(AssignedLedgers.REFRESH_INTERVAL.plusMillis(200))
                 .atMost(Duration.ofMinutes(1))
@@ -63,10 +69,58 @@ class RetentionTest extends LogClusterTestBase {
                 .until(() -> cluster.findFirstLedger(log.queryId()).isPresent());
         cluster.assertReadable("a", log.queryId(), RECORDS);
 
-        cluster.advanceClock(Duration.ofMinutes(1));
+        cluster.advanceClusterClock(Duration.ofMinutes(1));
 
         waitUntil(() -> cluster.findFirstLedger(log.queryId()).isEmpty());
         assertFailure(cluster.getNode("a").findWriter(log.queryId()), ErrorCode.QUERY_NOT_FOUND);
+    }
+
+    @Test
+    void keepsAgeOfLogAndLedgerThroughRestart() throws IOException {
+        WritableLog log = cluster.writeLog("a", RECORDS);
+        log.log().close();
+        cluster.awaitVerifiedLedger(log.queryId());
+        cluster.advanceClusterClock(Duration.ofMinutes(3));
+        cluster.stopNodes("a");
+        // Time in which no node runs does not count.
+        cluster.advanceClock(Duration.ofHours(1));
+        cluster.startNodes("a");
+
+        BookKeeperLogStore store = cluster.getNode("a");
+        Duration age = store.findWriter(log.queryId())
+                .thenCompose(writer -> store.recoverRecords(log.queryId(), writer))
+                .join()
+                .age();
+        assertThat(age).isBetween(Duration.ofMinutes(3), LogCluster.RETENTION);
+
+        cluster.advanceClusterClock(Duration.ofMinutes(2));
+        waitUntil(() -> cluster.findFirstLedger(log.queryId()).isEmpty());
+    }
+
+    @Test
+    @Tag("slow")
+    void erasesExpiredRecordsFromDiskOfIdleNode() throws IOException {
+        cluster.writeLog("a", List.of(PRIVATE_ROW.getBytes(ISO_8859_1))).log().close();
+        assertThat(containsPrivateRow("bookie")).isTrue();
+
+        cluster.advanceClockUntil(Duration.ofSeconds(10), () -> !containsPrivateRow("bookie"));
+    }
+
+    @Test
+    void replaysErasedJournalFromItsBeginning() throws IOException {
+        List<byte[]> records = List.of(PRIVATE_ROW.getBytes(ISO_8859_1), new byte[] {1});
+        WritableLog log = cluster.writeLog("a", records.subList(0, 1));
+        cluster.advanceClockUntil(Duration.ofMillis(500), () -> !containsPrivateRow("bookie/journal"));
+        appendRecords(log, records.subList(1, 2));
+
+        // Recreates the state after a crash during a checkpoint: the second record is only in the journal.
+        Path copy = cluster.copyStorage("a");
+        Files.write(copy.resolve("ledgers/current/lastMark"), new byte[0]);
+        cluster.crashWriter("a", log.queryId());
+        cluster.restoreStorage("a", copy);
+        cluster.startNodes("a");
+
+        assertThat(cluster.awaitClaim("a", log.queryId()).earlierRecords()).containsExactlyElementsOf(records);
     }
 
     @Test
@@ -88,5 +142,20 @@ class RetentionTest extends LogClusterTestBase {
         cluster.startCoordinator();
 
         cluster.assertReadable("a", log.queryId(), RECORDS);
+    }
+
+    private boolean containsPrivateRow(String subdirectory) throws IOException {
+        try {
+            for (File file : FileUtils.listFiles(
+                    cluster.getDirectory("a").resolve(subdirectory).toFile(), null, true)) {
+                if (Files.readString(file.toPath(), ISO_8859_1).contains(PRIVATE_ROW)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException | UncheckedIOException e) {
+            // The bookie has deleted a file during the scan.
+            return containsPrivateRow(subdirectory);
+        }
     }
 }

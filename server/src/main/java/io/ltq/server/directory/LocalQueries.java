@@ -30,7 +30,7 @@ public final class LocalQueries {
     private final Duration retention;
     private final long maxEndedBytes;
     private final TimeSource time;
-    private final ClockStepDetector clockSteps;
+
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
     private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
     private long endedBytes;
@@ -39,7 +39,6 @@ public final class LocalQueries {
         this.retention = retention;
         this.maxEndedBytes = maxEndedBytes;
         this.time = time;
-        clockSteps = new ClockStepDetector(time);
     }
 
     public synchronized List<QueryHandle> listRunningQueries() {
@@ -52,7 +51,7 @@ public final class LocalQueries {
 
     /** Evicts the oldest ended queries while they are past retention or exceed the memory bound. */
     public synchronized void evictQueries() {
-        clockSteps.compareClocks();
+
         long nowNanos = time.getNanos();
         for (Iterator<EndedQuery> iterator = endedQueries.values().iterator(); iterator.hasNext(); ) {
             EndedQuery oldest = iterator.next();
@@ -79,20 +78,21 @@ public final class LocalQueries {
     }
 
     /**
-     * Caches a query that was read from its log, if it has ended. Returns false if it is known to be past retention.
-     * The log's times are comparable only with the wall clock that wrote them, and only if that has not stepped. Any
-     * other log expires when the log store deletes it.
+     * Caches a query that was read from its log, if it has ended. Returns false if it is past retention.
+     *
+     * @param age the time since the last record of the log
      */
-    synchronized boolean retainLoggedQuery(QueryLocation.Local location, boolean isOwnLog) {
+    synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration age) {
         QueryHandle query = location.query();
         // The log does not say when an interrupted query lost its node, only that it was before its deadline.
-        long stoppedAtMillis = query.getUpdatedAtMillis()
-                + (query.isAbandoned() ? query.getRequest().timeoutMs() : 0);
-        long lifetimeMillis = retention.toMillis() - Math.max(0, time.getEpochMillis() - stoppedAtMillis);
-        if (lifetimeMillis > 0 && !query.isAbandoned()) {
-            addEndedQuery(location, TimeUnit.MILLISECONDS.toNanos(lifetimeMillis));
+        long lifetimeNanos = retention
+                .minus(age)
+                .plusMillis(query.isAbandoned() ? query.getRequest().timeoutMs() : 0)
+                .toNanos();
+        if (lifetimeNanos > 0 && !query.isAbandoned()) {
+            addEndedQuery(location, lifetimeNanos);
         }
-        return lifetimeMillis > 0 || !isOwnLog || clockSteps.hasSteppedWithin(retention);
+        return lifetimeNanos > 0;
     }
 
     private synchronized void removeStoppedQuery(QueryLocation.Local location) {

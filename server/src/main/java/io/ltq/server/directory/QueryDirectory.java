@@ -4,11 +4,11 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
+import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Identity;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -96,19 +96,18 @@ public final class QueryDirectory {
             }
             return cluster.logStore()
                     .recoverRecords(lookup.queryId(), writer)
-                    .thenComposeAsync(records -> resolveStoppedQuery(lookup, writer, records), workers);
+                    .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log), workers);
         });
     }
 
-    private CompletableFuture<QueryLocation> resolveStoppedQuery(
-            Lookup lookup, LogWriter writer, List<byte[]> records) {
-        if (records.isEmpty()) {
+    private CompletableFuture<QueryLocation> resolveStoppedQuery(Lookup lookup, LogWriter writer, RecoveredLog log) {
+        if (log.records().isEmpty()) {
             throw createNotFound();
         }
-        QueryHandle query = QueryEngine.readQuery(records);
+        QueryHandle query = QueryEngine.readQuery(log.records());
         QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
-        boolean isOwnLog = isSameProcess(cluster.membership().getSelf(), writer);
-        if (!localQueries.retainLoggedQuery(logged, isOwnLog) || !isOwnedBy(query, lookup.identity())) {
+
+        if (!localQueries.retainLoggedQuery(logged, log.age()) || !isOwnedBy(query, lookup.identity())) {
             throw createNotFound();
         }
         if (!query.isAbandoned() || lookup.intent() instanceof QueryIntent.Read) {

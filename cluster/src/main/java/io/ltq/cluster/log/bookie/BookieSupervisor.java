@@ -3,6 +3,7 @@ package io.ltq.cluster.log.bookie;
 import com.google.common.util.concurrent.RateLimiter;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.cluster.log.metadata.Registration;
 import java.io.Closeable;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,7 @@ public final class BookieSupervisor implements Closeable {
     private final LedgerManager ledgerManager;
     private final Function<Path, DiskSpace> diskSpaceProbe;
     private final FileChannel lockFile;
+    private final RestartGuard restartGuard;
     private final RateLimiter startLimiter = RateLimiter.create(MAX_STARTS_PER_SECOND);
     private @Nullable RunningBookie running;
     private DiskSpace space = DiskSpace.SUFFICIENT;
@@ -56,7 +60,17 @@ public final class BookieSupervisor implements Closeable {
         this.registry = registry;
         this.ledgerManager = ledgerManager;
         this.diskSpaceProbe = diskSpaceProbe;
+        restartGuard = new RestartGuard(new LedgerCatalog(store));
         lockFile = lockDirectory(config.directory());
+    }
+
+    public RestartGuard getRestartGuard() {
+        return restartGuard;
+    }
+
+    /** Returns the bookies of all nodes, running or not, without those whose disks have been replaced. */
+    public Set<BookieId> listCurrentDisks() {
+        return DiskIdentity.listCurrentDisks(store);
     }
 
     private static FileChannel lockDirectory(Path directory) throws IOException {
@@ -83,13 +97,17 @@ public final class BookieSupervisor implements Closeable {
             }
             if (running == null && space != DiskSpace.EXHAUSTED && startLimiter.tryAcquire()) {
                 DiskIdentity identity = new DiskIdentity(config, store);
-                running = new RunningBookie(EmbeddedBookie.start(config, identity, ledgerManager), identity);
+                running = new RunningBookie(
+                        EmbeddedBookie.start(config, identity, ledgerManager, restartGuard), identity);
             }
             if (running != null && !running.identity().advanceSequence()) {
                 LOG.error("Another process has started with the node id {}; this bookie stops", config.nodeId());
                 isTerminated = true;
                 stopBookie();
                 return;
+            }
+            if (running != null) {
+                running.bookie().checkpointIfDue();
             }
         } catch (IOException e) {
             stopBookie();

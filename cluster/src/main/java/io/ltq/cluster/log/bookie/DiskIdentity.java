@@ -16,6 +16,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.zookeeper.CreateMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,15 +29,20 @@ import org.slf4j.LoggerFactory;
  * <p>A bookie that has lost entries or fences must never answer under its old id: recovery would take "no such entry"
  * as the end of the ledger. BookKeeper's cookies detect an empty disk but not an old copy. So the node advances a
  * sequence number, first in a marker file and then in ZooKeeper. Invariant: on a current disk the marker's number is not
- * below ZooKeeper's. One thread at a time calls an instance.
+ * below ZooKeeper's. {@link RestartGuard} covers the copies that pass this test. One thread at a time calls an instance.
  */
 final class DiskIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentity.class);
+    private static final String ROOT = "/disks";
     private static final String MARKER_FILE = "disk-identity";
     private static final int MARKER_HEADER_BYTES = 2 * Long.BYTES;
 
     /** The record in ZooKeeper; {@code generation} counts the node's earlier disks. */
-    record Disk(long id, int generation, long sequence) {}
+    record Disk(long id, int generation, long sequence) {
+        String formatId() {
+            return "disk-" + HexFormat.of().toHexDigits(id);
+        }
+    }
 
     private final BookieConfig config;
     private final MetadataStore store;
@@ -47,7 +55,7 @@ final class DiskIdentity {
     DiskIdentity(BookieConfig config, MetadataStore store) throws IOException {
         this.config = config;
         this.store = store;
-        nodePath = MetadataStore.getChildPath("/disks", config.nodeId());
+        nodePath = MetadataStore.getChildPath(ROOT, config.nodeId());
         markerFile = config.directory().resolve(MARKER_FILE);
         store.createNode(nodePath, MetadataJson.encodeValue(new Disk(0, -1, 0)), CreateMode.PERSISTENT);
         MetadataStore.Node node = store.readNode(nodePath).orElseThrow();
@@ -59,8 +67,16 @@ final class DiskIdentity {
         nodeVersion = node.version() + 1;
     }
 
+    static Set<BookieId> listCurrentDisks(MetadataStore store) {
+        return store.listChildren(ROOT).stream()
+                .flatMap(name -> store.readNode(ROOT + "/" + name).stream())
+                .map(node -> BookieId.parse(
+                        MetadataJson.decodeValue(node.data(), Disk.class).formatId()))
+                .collect(Collectors.toSet());
+    }
+
     String getDiskId() {
-        return "disk-" + HexFormat.of().toHexDigits(disk.id());
+        return disk.formatId();
     }
 
     /** Returns a port that the preceding disks did not use, so that no connection meant for them reaches this one. */

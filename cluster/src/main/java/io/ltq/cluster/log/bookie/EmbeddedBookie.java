@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.bookie;
 
+import io.ltq.engine.spi.TimeSource;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +13,7 @@ import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 
@@ -25,9 +27,11 @@ final class EmbeddedBookie implements AutoCloseable {
     private static final String LEDGER_DIRECTORY = "ledgers";
 
     private final BookieServer server;
+    private final IdleCheckpointer checkpointer;
 
-    private EmbeddedBookie(BookieServer server) {
+    private EmbeddedBookie(BookieServer server, TimeSource clock) {
         this.server = server;
+        checkpointer = new IdleCheckpointer((BookieImpl) server.getBookie(), clock);
     }
 
     /** Returns the directories that must exist before {@link #start}. */
@@ -39,14 +43,16 @@ final class EmbeddedBookie implements AutoCloseable {
                 .toList();
     }
 
-    static EmbeddedBookie start(BookieConfig config, DiskIdentity identity, LedgerManager ledgerManager)
+    static EmbeddedBookie start(
+            BookieConfig config, DiskIdentity identity, LedgerManager ledgerManager, RestartGuard guard)
             throws IOException {
+        guard.loadLedgers(BookieId.parse(identity.getDiskId()));
         ServerConfiguration configuration = new ServerConfiguration();
         configureNetwork(configuration, config, identity);
         configureJournal(configuration, config.getStorageDirectory().resolve(JOURNAL_DIRECTORY));
         configureStorage(configuration, config.getStorageDirectory().resolve(LEDGER_DIRECTORY));
         try {
-            return new EmbeddedBookie(startServer(configuration, ledgerManager));
+            return new EmbeddedBookie(startServer(configuration, ledgerManager, guard), config.clock());
         } catch (Exception e) {
             if (e instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
@@ -58,12 +64,12 @@ final class EmbeddedBookie implements AutoCloseable {
         }
     }
 
-    private static BookieServer startServer(ServerConfiguration configuration, LedgerManager ledgerManager)
-            throws Exception {
+    private static BookieServer startServer(
+            ServerConfiguration configuration, LedgerManager ledgerManager, RestartGuard guard) throws Exception {
         // A BookieServer that cannot bind its port leaves its threads running.
         new ServerSocket(configuration.getBookiePort(), 1, InetAddress.getByName(configuration.getAdvertisedAddress()))
                 .close();
-        FailStopBookie bookie = FailStopBookie.createBookie(configuration, ledgerManager);
+        FailStopBookie bookie = FailStopBookie.createBookie(configuration, ledgerManager, guard);
         BookieServer server = new BookieServer(
                 configuration,
                 bookie,
@@ -129,6 +135,10 @@ final class EmbeddedBookie implements AutoCloseable {
         configuration.setMinorCompactionThreshold(0.1);
         configuration.setMinorCompactionInterval(60);
         configuration.setMajorCompactionInterval(0);
+    }
+
+    void checkpointIfDue() throws IOException {
+        checkpointer.checkpointIfDue();
     }
 
     boolean isRunning() {

@@ -12,6 +12,8 @@ import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
@@ -19,13 +21,18 @@ import org.apache.bookkeeper.util.DiskChecker;
 /**
  * A bookie that either accepts entries or fails, and never reports itself read-only. That reply makes a writer replace
  * the bookie although the other two acknowledge, which fails the ledger in a cluster that has no spare bookie.
+ * It also applies the decisions of a {@link RestartGuard}.
  */
 final class FailStopBookie extends BookieImpl {
+    private final BookieId id;
+    private final RestartGuard guard;
+
     private FailStopBookie(
             ServerConfiguration configuration,
             LedgerStorage storage,
             DiskChecker diskChecker,
-            LedgerDirsManager directories)
+            LedgerDirsManager directories,
+            RestartGuard guard)
             throws IOException, InterruptedException, BookieException {
         super(
                 configuration,
@@ -37,9 +44,12 @@ final class FailStopBookie extends BookieImpl {
                 NullStatsLogger.INSTANCE,
                 ByteBufAllocator.DEFAULT,
                 BookieServiceInfo.NO_INFO);
+        this.guard = guard;
+        id = BookieId.parse(configuration.getBookieId());
     }
 
-    static FailStopBookie createBookie(ServerConfiguration configuration, LedgerManager ledgerManager)
+    static FailStopBookie createBookie(
+            ServerConfiguration configuration, LedgerManager ledgerManager, RestartGuard guard)
             throws IOException, InterruptedException, BookieException {
         configuration.setReadOnlyModeEnabled(false);
         DiskChecker diskChecker =
@@ -59,7 +69,7 @@ final class FailStopBookie extends BookieImpl {
                 directories,
                 NullStatsLogger.INSTANCE,
                 ByteBufAllocator.DEFAULT);
-        return new FailStopBookie(configuration, storage, diskChecker, directories);
+        return new FailStopBookie(configuration, storage, diskChecker, directories, guard);
     }
 
     @Override
@@ -74,6 +84,27 @@ final class FailStopBookie extends BookieImpl {
             entry.release();
             throw new IOException("The bookie is shutting down");
         }
+        long ledgerId = entry.getLong(entry.readerIndex());
+        if (guard.isFenced(ledgerId)) {
+            entry.release();
+            throw BookieException.create(BookieException.Code.LedgerFencedException);
+        }
+        guard.recordEntry(ledgerId, entry.getLong(entry.readerIndex() + Long.BYTES));
         super.addEntry(entry, ackBeforeSync, callback, context, masterKey);
+    }
+
+    /** Replies "unknown", which a recovery counts as no reply, for a missing entry that the guard forbids it to deny. */
+    @Override
+    public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
+        try {
+            return super.readEntry(ledgerId, entryId);
+        } catch (NoEntryException | NoLedgerException e) {
+            // A last confirmed entry that is too low only makes a recovery start earlier.
+            if (entryId == BookieProtocol.LAST_ADD_CONFIRMED || guard.mayDenyEntry(ledgerId, entryId)) {
+                throw e;
+            }
+            guard.requestComparison(new RestartGuard.Comparison(id, ledgerId));
+            throw new BookieException.DataUnknownException(e);
+        }
     }
 }

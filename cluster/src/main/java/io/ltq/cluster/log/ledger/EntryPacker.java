@@ -60,12 +60,17 @@ final class EntryPacker {
         isDirectoryChanged = true;
     }
 
+    /** Makes {@link #hasChanges} true until the next entry. */
+    void requestEntry() {
+        isDirectoryChanged = true;
+    }
+
     boolean hasChanges() {
         return isDirectoryChanged || !pendingSlots.isEmpty();
     }
 
     /** Returns the next entry, which has no chunks if no record is pending. */
-    PackedEntry packEntry() {
+    PackedEntry packEntry(long timestampMillis) {
         int entryId = nextEntryId++;
         List<Entry.Chunk> chunks = new ArrayList<>();
         List<CompletableFuture<Void>> completions = new ArrayList<>();
@@ -87,7 +92,7 @@ final class EntryPacker {
         int[] heads = slots.stream()
                 .mapToInt(slot -> Entry.encodeHead(slot.lastEntryId, slot.isClosing && slot.records.isEmpty()))
                 .toArray();
-        return new PackedEntry(entryId, new Entry(heads, chunks), completions);
+        return new PackedEntry(entryId, new Entry(heads, chunks, timestampMillis), completions);
     }
 
     void failRecords(Throwable cause) {

@@ -4,6 +4,7 @@ import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.CuratorMetadataDriver;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
+import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.log.metadata.RegistryClient;
 import io.ltq.cluster.log.security.BookieSecurity;
 import io.netty.buffer.ByteBufAllocator;
@@ -36,6 +37,7 @@ public final class LedgerClient implements Closeable {
     private static final int MAX_UNSENT_BYTES = 4 * LedgerWriter.MAX_IN_FLIGHT_BYTES;
 
     private final BookKeeper bookKeeper;
+    private final BookieRegistry registry;
     private final RegistryClient registryClient;
     private final int copyCount;
     /** The recoveries in progress, which the takeovers of all queries in a ledger share. */
@@ -44,6 +46,7 @@ public final class LedgerClient implements Closeable {
     public LedgerClient(
             BookieRegistry registry, LedgerManager ledgerManager, BookieSecurity security, String nodeId, int copyCount)
             throws IOException {
+        this.registry = registry;
         this.copyCount = copyCount;
         registryClient = new RegistryClient(registry, nodeId, copyCount);
         ClientConfiguration configuration = createConfiguration();
@@ -102,6 +105,10 @@ public final class LedgerClient implements Closeable {
                 .makeAdv()
                 .withLedgerId(ledgerId)
                 .execute();
+    }
+
+    Set<Registration> getRegistrations() {
+        return registry.getRegistrations();
     }
 
     boolean canCreateLedger() {

@@ -18,11 +18,12 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.ReadEntryCallback;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.AvailabilityOfEntriesOfLedger;
 
-/** Copies to a bookie the entries of a closed ledger that it lacks, at a bounded rate. Thread-safe; methods block. */
+/** Lists the entries of one bookie, and copies to it those that it lacks, at a bounded rate. Thread-safe; methods block. */
 public final class LedgerCopier {
     /** A fifth of what a node sends to bookies at peak load. Each node copies its share of the ledgers. */
     private static final int MAX_BYTES_PER_SECOND = 8 << 20;
@@ -57,6 +58,38 @@ public final class LedgerCopier {
             }
         }
         return missingIds.size();
+    }
+
+    /** Returns the entries that {@code bookie} has of a ledger in recovery, once its writer can add none there. */
+    public AvailabilityOfEntriesOfLedger fenceAndListEntries(long ledgerId, BookieId bookie) {
+        return LogFailures.awaitResult(
+                "compare ledger " + ledgerId + " with its copy on " + bookie,
+                fenceLedger(ledgerId, bookie).thenCompose(ignored -> listEntries(ledgerId, bookie)));
+    }
+
+    private CompletableFuture<Void> fenceLedger(long ledgerId, BookieId bookie) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        ReadEntryCallback callback = (code, id, entryId, entry, context) -> {
+            if (code == BKException.Code.OK || code == BKException.Code.NoSuchEntryException) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(BKException.create(code));
+            }
+        };
+        try {
+            client.getBookieClient()
+                    .readEntry(
+                            bookie,
+                            ledgerId,
+                            BookieProtocol.LAST_ADD_CONFIRMED,
+                            callback,
+                            /* ctx= */ null,
+                            BookieProtocol.FLAG_DO_FENCING,
+                            DigestManager.generateMasterKey(LedgerClient.PASSWORD));
+        } catch (GeneralSecurityException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
     }
 
     private CompletableFuture<AvailabilityOfEntriesOfLedger> listEntries(long ledgerId, BookieId bookie) {

@@ -5,6 +5,7 @@ import io.ltq.api.LtqException;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
+import io.ltq.cluster.log.metadata.Registration;
 import java.io.Closeable;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -59,6 +60,7 @@ public final class LedgerRotation implements Closeable {
     private volatile boolean isClosed;
     private long segmentStartNanos;
     private long lastRenewalNanos;
+    private Set<Registration> knownRegistrations = Set.of();
 
     public LedgerRotation(
             LedgerClient client, LedgerCatalog catalog, WriterContext context, Supplier<LedgerOwner> owners) {
@@ -102,9 +104,19 @@ public final class LedgerRotation implements Closeable {
             lastRenewalNanos = nowNanos;
         }
         writers.forEach(this::removeIfDone);
+        notifyRestartedBookies();
         if (!isClosed && isRotationDue(nowNanos) && client.canCreateLedger()) {
             rotateLedger(nowNanos);
         }
+    }
+
+    /** A restarted bookie counts toward a recovery's quorum once it has received an entry; see {@code RestartGuard}. */
+    private void notifyRestartedBookies() {
+        Set<Registration> registrations = client.getRegistrations();
+        if (!knownRegistrations.containsAll(registrations)) {
+            writers.forEach(LedgerWriter::requestEntry);
+        }
+        knownRegistrations = registrations;
     }
 
     private void renewLease(LedgerWriter writer) {

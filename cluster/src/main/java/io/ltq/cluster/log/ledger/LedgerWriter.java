@@ -130,6 +130,13 @@ final class LedgerWriter {
         submitCommand(() -> packer.closeSlot(slot), deferredPacer);
     }
 
+    /** Writes an entry even if no record is pending, unless the ledger is unused. */
+    synchronized void requestEntry() {
+        if (slotCount > 0) {
+            submitCommand(packer::requestEntry, urgentPacer);
+        }
+    }
+
     /** Records that a metadata read which began at {@code startNanos} found the ledger open. */
     void renewLease(long startNanos) {
         leaseStartNanos = startNanos;
@@ -200,7 +207,8 @@ final class LedgerWriter {
         int byteCount = 0;
         try {
             do {
-                EntryPacker.PackedEntry packed = packer.packEntry();
+                EntryPacker.PackedEntry packed =
+                        packer.packEntry(context.clusterClock().createTimestamp());
                 completions.addAll(packed.completions());
                 ByteBuf buffer = packed.entry().encodeEntry(ByteBufAllocator.DEFAULT);
                 byteCount += buffer.readableBytes();

@@ -47,7 +47,7 @@ public final class LogReader {
      *
      * @param isOwnLog whether this process is the writer, and so may just have closed the log
      */
-    public List<byte[]> recoverRecords(LogLocation location, boolean isOwnLog) {
+    public LogContent recoverRecords(LogLocation location, boolean isOwnLog) {
         Optional<SlotScanner> closedLog = findClosedLog(location);
         for (int poll = 0; isOwnLog && closedLog.isEmpty() && poll < CLOSE_POLL_COUNT; poll++) {
             Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
@@ -55,7 +55,7 @@ public final class LogReader {
         }
         return closedLog
                 .orElseGet(() -> createScanner(recoverLedger(location.ledgerId()), location))
-                .scanRecords();
+                .scanLog();
     }
 
     private Optional<SlotScanner> findClosedLog(LogLocation location) {

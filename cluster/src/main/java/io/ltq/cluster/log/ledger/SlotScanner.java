@@ -20,14 +20,23 @@ final class SlotScanner {
     SlotScanner(Function<int[], List<Entry>> entryReader, int lastEntryId, int slot) {
         this.entryReader = entryReader;
         this.slot = slot;
-        lastEntry = lastEntryId < 0
-                ? new Entry(new int[0], List.of())
-                : entryReader.apply(new int[] {lastEntryId}).get(0);
+        lastEntry = readEntry(lastEntryId);
     }
 
     /** Returns whether the writer has closed the log, in which case {@link #scanRecords} finds all its records. */
     boolean isClosed() {
         return lastEntry.isClosed(slot);
+    }
+
+    LogContent scanLog() {
+        int entryId = lastEntry.getLastEntryId(slot);
+        return new LogContent(scanRecords(), readEntry(entryId).timestampMillis());
+    }
+
+    private Entry readEntry(int entryId) {
+        return entryId < 0
+                ? new Entry(new int[0], List.of(), Entry.NO_TIMESTAMP)
+                : entryReader.apply(new int[] {entryId}).get(0);
     }
 
     List<byte[]> scanRecords() {

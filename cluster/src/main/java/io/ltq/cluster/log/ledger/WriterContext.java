@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.ledger;
 
+import io.ltq.cluster.log.metadata.ClusterClock;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,4 +11,5 @@ public record WriterContext(
         Duration commitInterval,
         Duration retention,
         TimeSource clock,
+        ClusterClock clusterClock,
         WriteCounters counters) {}

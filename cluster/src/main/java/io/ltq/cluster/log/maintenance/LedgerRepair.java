@@ -1,17 +1,19 @@
 package io.ltq.cluster.log.maintenance;
 
+import static io.ltq.cluster.log.metadata.LedgerAttributes.isVerified;
+import static io.ltq.cluster.log.metadata.LedgerAttributes.listBookies;
+
 import com.google.common.util.concurrent.RateLimiter;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.Registration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -33,8 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LedgerRepair {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
-    /** Present in the custom metadata of a ledger once each bookie of its ensemble was found to have every entry. */
-    private static final String VERIFIED_KEY = "verified";
 
     private final LedgerCopier copier;
     private final LedgerCatalog catalog;
@@ -67,7 +67,10 @@ public final class LedgerRepair {
             LedgerMetadata ledger = versioned.getValue();
             boolean awaitsRestart = listBookies(ledger).stream()
                     .anyMatch(bookie -> !running.contains(bookie) && !lost.contains(bookie));
-            if (!ledger.isClosed() || ledger.getLastEntryId() < 0 || awaitsRestart) {
+            // Retention is about to write the timestamp, which would fail the compare-and-set of a repair.
+            boolean awaitsTimestamp =
+                    LedgerAttributes.findStateTimestamp(ledger).isEmpty();
+            if (!ledger.isClosed() || ledger.getLastEntryId() < 0 || awaitsRestart || awaitsTimestamp) {
                 continue;
             }
             try {
@@ -116,9 +119,7 @@ public final class LedgerRepair {
     }
 
     private static LedgerMetadata replaceEnsemble(LedgerMetadata ledger, List<BookieId> ensemble, boolean isVerified) {
-        Map<String, byte[]> customMetadata = new HashMap<>(ledger.getCustomMetadata());
-        customMetadata.compute(VERIFIED_KEY, (key, previous) -> isVerified ? new byte[0] : null);
-        return LedgerMetadataBuilder.create()
+        LedgerMetadata replaced = LedgerMetadataBuilder.create()
                 .withId(ledger.getLedgerId())
                 .withDigestType(ledger.getDigestType())
                 .withPassword(ledger.getPassword())
@@ -129,18 +130,8 @@ public final class LedgerRepair {
                 .withClosedState()
                 .withLastEntryId(ledger.getLastEntryId())
                 .withLength(ledger.getLength())
-                .withCustomMetadata(customMetadata)
+                .withCustomMetadata(ledger.getCustomMetadata())
                 .build();
-    }
-
-    private static boolean isVerified(LedgerMetadata ledger) {
-        return ledger.getCustomMetadata().containsKey(VERIFIED_KEY);
-    }
-
-    private static List<BookieId> listBookies(LedgerMetadata ledger) {
-        return ledger.getAllEnsembles().values().stream()
-                .<BookieId>flatMap(List::stream)
-                .distinct()
-                .toList();
+        return LedgerAttributes.withVerified(replaced, isVerified);
     }
 }

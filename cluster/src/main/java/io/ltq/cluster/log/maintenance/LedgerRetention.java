@@ -2,9 +2,13 @@ package io.ltq.cluster.log.maintenance;
 
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.ClusterClock;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -17,27 +21,25 @@ import org.apache.bookkeeper.versioning.Versioned;
  * thread calls {@link #expireLedgers}.
  */
 public final class LedgerRetention {
-    /** The period starts again when a fenced ledger is closed, since only then can its queries be resumed. */
-    private record LedgerState(long ledgerId, LedgerMetadata.State state) {
-        static LedgerState of(Versioned<LedgerMetadata> ledger) {
-            return new LedgerState(
-                    ledger.getValue().getLedgerId(), ledger.getValue().getState());
-        }
-    }
-
     private final LedgerClient client;
     private final LedgerCatalog catalog;
     private final BookieRegistry registry;
-    private final ConditionTimer<LedgerState> retentionTimer;
+    private final ClusterClock clusterClock;
+    private final Duration retention;
     private final ConditionTimer<Long> orphanTimer;
     private final LongAdder deletedLedgerCount = new LongAdder();
 
     public LedgerRetention(
-            LedgerClient client, LedgerCatalog catalog, BookieRegistry registry, MaintenanceConfig config) {
+            LedgerClient client,
+            LedgerCatalog catalog,
+            BookieRegistry registry,
+            ClusterClock clusterClock,
+            MaintenanceConfig config) {
         this.client = client;
         this.catalog = catalog;
         this.registry = registry;
-        retentionTimer = new ConditionTimer<>(config.clock(), config.retention());
+        this.clusterClock = clusterClock;
+        retention = config.retention();
         orphanTimer = new ConditionTimer<>(config.clock(), config.absenceTimeout());
     }
 
@@ -46,24 +48,40 @@ public final class LedgerRetention {
     }
 
     public void expireLedgers(List<Versioned<LedgerMetadata>> ledgers) {
-        Set<Long> orphanIds = ledgers.stream()
-                .map(Versioned::getValue)
-                .filter(this::isOrphan)
-                .map(LedgerMetadata::getLedgerId)
-                .collect(Collectors.toSet());
-        // A recovery that fails is repeated by a later call.
-        orphanTimer.selectTimedOutKeys(orphanIds).forEach(client::recoverLedger);
+        recoverOrphans(
+                ledgers.stream().map(Versioned::getValue).filter(this::isOrphan).toList());
+        ledgers.stream()
+                .filter(ledger -> ledger.getValue().getState() != LedgerMetadata.State.OPEN)
+                .forEach(this::expireLedger);
+    }
 
-        Set<LedgerState> expired = retentionTimer.selectTimedOutKeys(ledgers.stream()
-                .map(LedgerState::of)
-                .filter(ledger -> ledger.state() != LedgerMetadata.State.OPEN)
-                .collect(Collectors.toSet()));
-        for (Versioned<LedgerMetadata> ledger : ledgers) {
-            if (expired.contains(LedgerState.of(ledger))) {
-                catalog.deleteLedger(ledger.getValue().getLedgerId(), ledger.getVersion());
-                deletedLedgerCount.increment();
-            }
+    /** A recovery that fails is repeated by a later call. */
+    private void recoverOrphans(List<LedgerMetadata> orphans) {
+        Set<Long> timedOutIds = orphanTimer.selectTimedOutKeys(
+                orphans.stream().map(LedgerMetadata::getLedgerId).collect(Collectors.toSet()));
+        orphans.stream()
+                .filter(ledger -> timedOutIds.contains(ledger.getLedgerId()) || hasRestarted(LedgerOwner.of(ledger)))
+                .map(LedgerMetadata::getLedgerId)
+                .forEach(client::recoverLedger);
+    }
+
+    /** The period starts again when a fenced ledger is closed, since only then can its queries be resumed. */
+    private void expireLedger(Versioned<LedgerMetadata> versioned) {
+        LedgerMetadata ledger = versioned.getValue();
+        OptionalLong timestamp = LedgerAttributes.findStateTimestamp(ledger);
+        if (timestamp.isEmpty()) {
+            catalog.updateLedger(
+                    LedgerAttributes.withStateTimestamp(ledger, clusterClock.createTimestamp()),
+                    versioned.getVersion());
+        } else if (clusterClock.measureAge(timestamp.getAsLong()).compareTo(retention) >= 0) {
+            catalog.deleteLedger(ledger.getLedgerId(), versioned.getVersion());
+            deletedLedgerCount.increment();
         }
+    }
+
+    private boolean hasRestarted(LedgerOwner owner) {
+        return registry.getRegistrations().stream()
+                .anyMatch(node -> node.nodeId().equals(owner.nodeId()) && node.incarnation() != owner.incarnation());
     }
 
     private boolean isOrphan(LedgerMetadata ledger) {

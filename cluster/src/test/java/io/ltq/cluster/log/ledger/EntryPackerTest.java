@@ -103,7 +103,7 @@ class EntryPackerTest {
     }
 
     private void writeEntry() {
-        EntryPacker.PackedEntry packed = packer.packEntry();
+        EntryPacker.PackedEntry packed = packer.packEntry(0);
         ByteBuf buffer = packed.entry().encodeEntry(ByteBufAllocator.DEFAULT);
         ledger.add(Entry.decodeEntry(ByteBufUtil.getBytes(buffer)));
         buffer.release();

@@ -1,0 +1,113 @@
+package io.ltq.cluster.log.bookie;
+
+import io.ltq.cluster.log.metadata.LedgerAttributes;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongPredicate;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * Keeps a restarted bookie from answering for what its disk may have lost. {@link DiskIdentity} cannot recognize a copy
+ * of the disk that is younger than the node's last contact with ZooKeeper, so every disk is treated as such a copy.
+ *
+ * <p>Invariants: the bookie accepts no entry for a ledger that it may have fenced before the restart, and it denies no
+ * entry on whose acknowledgement a writer may have relied. See journal/query-log-disk-faults.md. Thread-safe.
+ */
+public final class RestartGuard {
+    /** What is known of a ledger that was written to this bookie, and not yet closed, before the restart. */
+    private static final class UnclosedLedger {
+        /** A writer sends entries in order, so this one and all later ones were sent after the restart. */
+        volatile long firstNewEntryId = Long.MAX_VALUE;
+
+        volatile LongPredicate mayBeStoredElsewhere = entryId -> true;
+    }
+
+    private final LedgerCatalog catalog;
+    private final BlockingQueue<Comparison> comparisons = new LinkedBlockingQueue<>();
+    private volatile Set<Long> fencedLedgerIds = Set.of();
+    private volatile Map<Long, UnclosedLedger> unclosedLedgers = Map.of();
+
+    /** A request to find out which entries of a ledger the bookies other than {@code bookie} have. */
+    public record Comparison(BookieId bookie, long ledgerId) {}
+
+    public RestartGuard(LedgerCatalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Reads the state of all ledgers, and has the closed ones of {@code bookie} repaired. Precedes each start; blocks. */
+    void loadLedgers(BookieId bookie) {
+        Set<Long> fencedIds = new HashSet<>();
+        Map<Long, UnclosedLedger> unclosed = new HashMap<>();
+        for (Versioned<LedgerMetadata> versioned : catalog.readLedgers(ledgerId -> true)) {
+            LedgerMetadata ledger = versioned.getValue();
+            // A recovery changes the state before it fences. A paused writer may use an ensemble that repair replaced.
+            if (ledger.getState() != LedgerMetadata.State.OPEN) {
+                fencedIds.add(ledger.getLedgerId());
+            }
+            if (!LedgerAttributes.listBookies(ledger).contains(bookie)) {
+                continue;
+            }
+            if (ledger.isClosed()) {
+                markUnverified(versioned);
+            } else {
+                unclosed.put(ledger.getLedgerId(), new UnclosedLedger());
+            }
+        }
+        fencedLedgerIds = fencedIds;
+        unclosedLedgers = unclosed;
+    }
+
+    /** Writes even an unverified ledger, so that a repair which began before the restart cannot mark it. */
+    private void markUnverified(Versioned<LedgerMetadata> ledger) {
+        if (catalog.updateLedger(LedgerAttributes.withVerified(ledger.getValue(), false), ledger.getVersion())
+                .isEmpty()) {
+            catalog.findLedger(ledger.getValue().getLedgerId()).ifPresent(this::markUnverified);
+        }
+    }
+
+    boolean isFenced(long ledgerId) {
+        return fencedLedgerIds.contains(ledgerId);
+    }
+
+    /** Records an entry from the ledger's writer. Called by the bookie's single I/O thread. */
+    void recordEntry(long ledgerId, long entryId) {
+        UnclosedLedger ledger = unclosedLedgers.get(ledgerId);
+        if (ledger != null && ledger.firstNewEntryId == Long.MAX_VALUE) {
+            ledger.firstNewEntryId = entryId;
+        }
+    }
+
+    /** Returns whether the bookie may reply that it does not have an entry, which can end the ledger before it. */
+    boolean mayDenyEntry(long ledgerId, long entryId) {
+        UnclosedLedger ledger = unclosedLedgers.get(ledgerId);
+        return ledger == null || entryId >= ledger.firstNewEntryId || !ledger.mayBeStoredElsewhere.test(entryId);
+    }
+
+    void requestComparison(Comparison comparison) {
+        if (!comparisons.contains(comparison)) {
+            comparisons.add(comparison);
+        }
+    }
+
+    public Comparison awaitComparison() throws InterruptedException {
+        return comparisons.take();
+    }
+
+    /**
+     * Records the entries that all other bookies of the ledger had after they were fenced. Any other entry can have had
+     * only this bookie's acknowledgement, which is no quorum.
+     */
+    public void completeComparison(Comparison comparison, LongPredicate isStoredElsewhere) {
+        UnclosedLedger ledger = unclosedLedgers.get(comparison.ledgerId());
+        if (ledger != null) {
+            ledger.mayBeStoredElsewhere = isStoredElsewhere;
+        }
+    }
+}

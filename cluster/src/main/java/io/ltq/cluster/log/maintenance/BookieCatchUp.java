@@ -1,0 +1,61 @@
+package io.ltq.cluster.log.maintenance;
+
+import io.ltq.cluster.log.bookie.RestartGuard;
+import io.ltq.cluster.log.ledger.LedgerCopier;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.util.AvailabilityOfEntriesOfLedger;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/**
+ * Serves the comparisons that this node's {@link RestartGuard} requests. One succeeds only if every other bookie of the
+ * ledger answers or has lost its disk for good. One thread calls {@link #runNextComparison}, which blocks.
+ */
+public final class BookieCatchUp {
+    /** The pause between two calls of {@link #runNextComparison}. */
+    public static final Duration INTERVAL = Duration.ofMillis(10);
+
+    private final RestartGuard guard;
+    private final LedgerCopier copier;
+    private final LedgerCatalog catalog;
+    private final Supplier<Set<BookieId>> currentDisks;
+
+    /** {@code currentDisks} returns the bookies, running or not, whose disks have not been replaced. */
+    public BookieCatchUp(
+            RestartGuard guard, LedgerCopier copier, LedgerCatalog catalog, Supplier<Set<BookieId>> currentDisks) {
+        this.guard = guard;
+        this.copier = copier;
+        this.catalog = catalog;
+        this.currentDisks = currentDisks;
+    }
+
+    /** Waits for a request and serves it. After a failure, the next attempt to recover the ledger repeats the request. */
+    public void runNextComparison() {
+        try {
+            RestartGuard.Comparison comparison = guard.awaitComparison();
+            // An open ledger must not be fenced, and the end of a closed one is known.
+            catalog.findLedger(comparison.ledgerId())
+                    .map(Versioned::getValue)
+                    .filter(ledger -> ledger.getState() == LedgerMetadata.State.IN_RECOVERY)
+                    .ifPresent(ledger -> compareCopies(comparison, ledger));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void compareCopies(RestartGuard.Comparison comparison, LedgerMetadata ledger) {
+        Set<BookieId> disks = currentDisks.get();
+        // A recovery reads only from the last ensemble.
+        List<AvailabilityOfEntriesOfLedger> copies = ledger.getAllEnsembles().lastEntry().getValue().stream()
+                .filter(bookie -> !bookie.equals(comparison.bookie()) && disks.contains(bookie))
+                .map(bookie -> copier.fenceAndListEntries(ledger.getLedgerId(), bookie))
+                .toList();
+        guard.completeComparison(
+                comparison, entryId -> copies.stream().anyMatch(copy -> copy.isEntryAvailable(entryId)));
+    }
+}

@@ -1,0 +1,94 @@
+package io.ltq.cluster.log.metadata;
+
+import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.CreateMode;
+
+/**
+ * A monotonic clock that all nodes share, so that one can tell the age of what another wrote. It is a count of
+ * milliseconds in ZooKeeper. A node that finds the count unchanged adds the time for which it has seen that version.
+ *
+ * <p>Invariant: {@link #measureAge} of a {@link #createTimestamp} never exceeds the real time between the two calls, on
+ * any two nodes. The clock stands still while no node runs. See journal/retention.md.
+ *
+ * <p>Thread-safe. One thread calls {@link #synchronizeClock}, which blocks.
+ */
+public final class ClusterClock {
+    private static final String PATH = "/clock";
+
+    /** A version of the count that was current at some instant between two readings of the local clock. */
+    private record Observation(long clusterMillis, int version, long localStartMillis, long localEndMillis) {}
+
+    private final MetadataStore store;
+    private final TimeSource localClock;
+    private volatile Observation latest;
+
+    /** The least known upper bound of cluster time minus local time. That difference never grows. */
+    private volatile long maxOffsetMillis;
+
+    /** Rewrites the count unchanged, because the time since it was written is unknown to this process. Blocks. */
+    public ClusterClock(MetadataStore store, TimeSource localClock) {
+        this.store = store;
+        this.localClock = localClock;
+        Optional<Observation> written = Optional.empty();
+        while (written.isEmpty()) {
+            written = advanceCount(readCount(), 0);
+        }
+        latest = written.get();
+        maxOffsetMillis = latest.clusterMillis() - latest.localStartMillis();
+    }
+
+    /** Returns an upper bound of the present time, in milliseconds. */
+    public long createTimestamp() {
+        return getLocalMillis() + maxOffsetMillis;
+    }
+
+    /** Returns a lower bound of the time since {@code timestampMillis} was created. */
+    public Duration measureAge(long timestampMillis) {
+        return Duration.ofMillis(Math.max(0, latest.clusterMillis() - timestampMillis));
+    }
+
+    /** Reads the count, and advances it unless another node has done so since the previous call. */
+    public void synchronizeClock() {
+        Observation previous = latest;
+        Observation current = readCount();
+        if (current.version() != previous.version()) {
+            recordObservation(current, previous.localStartMillis());
+        } else {
+            advanceCount(current, current.localEndMillis() - previous.localEndMillis())
+                    .ifPresent(written -> recordObservation(written, written.localStartMillis()));
+        }
+    }
+
+    private void recordObservation(Observation observation, long writtenAfterLocalMillis) {
+        long previousOffsetMillis = maxOffsetMillis;
+        maxOffsetMillis = Math.min(previousOffsetMillis, observation.clusterMillis() - writtenAfterLocalMillis);
+        latest = observation;
+    }
+
+    private Observation readCount() {
+        long startMillis = getLocalMillis();
+        Optional<MetadataStore.Node> node = store.readNode(PATH);
+        if (node.isEmpty()) {
+            store.createNode(PATH, MetadataJson.encodeValue(0), CreateMode.PERSISTENT);
+            return readCount();
+        }
+        long clusterMillis = MetadataJson.decodeValue(node.get().data(), Long.class);
+        return new Observation(clusterMillis, node.get().version(), startMillis, getLocalMillis());
+    }
+
+    /** Returns nothing if another node has replaced the version of {@code base}. */
+    private Optional<Observation> advanceCount(Observation base, long elapsedMillis) {
+        long clusterMillis = base.clusterMillis() + elapsedMillis;
+        return store.updateNode(PATH, MetadataJson.encodeValue(clusterMillis), base.version())
+                ? Optional.of(
+                        new Observation(clusterMillis, base.version() + 1, base.localStartMillis(), getLocalMillis()))
+                : Optional.empty();
+    }
+
+    private long getLocalMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(localClock.getNanos());
+    }
+}

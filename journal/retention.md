@@ -1,0 +1,42 @@
+# Expiring results on time
+
+## Problem
+
+A result must be gone five minutes after the end, and not before. Two things kept it longer.
+
+- Only the node that ended a query could tell its age. Elsewhere it stayed readable until its ledger was deleted: up to 50 s
+  later, and up to five more minutes whenever the node that timed the ledger restarted or was replaced.
+- BookKeeper replaces its journal file and its entry log when they reach 32 MiB. A node with little traffic kept private rows
+  in both for as long as that took.
+
+## The age of another node's record
+
+| Option | Outcome |
+| --- | --- |
+| Compare wall clocks | A clock that jumps by an hour expires everything; `ClockJumpTest` does that |
+| Wall clocks, plus a detector of steps | The earlier design. It works only within one process |
+| Each ledger's maintainer times its entries | Starts again when the maintainer changes, which a lost node causes |
+| A shared monotonic clock | Chosen |
+
+`ClusterClock` is a count in ZooKeeper. Every node reads it once a second, and one that finds it unchanged adds the time for which
+it has seen that version, so the cluster writes about once a second. The count can only run slower than real time. A timestamp is
+an upper bound of it and a reading is a lower bound, so an age errs only toward keeping a result. It loses the duration of one
+write per second, and up to a second whenever a node starts.
+
+A starting node first rewrites the count unchanged. Otherwise it could stamp a record with a count from before a long outage of
+the coordinators, just before another node adds that whole outage.
+
+Every entry carries a timestamp, as a chunk of a slot that no query has. Version 0.1.0 skips such chunks, so the format version
+did not change.
+
+## The files of an idle bookie
+
+| Option | Outcome |
+| --- | --- |
+| Restart the bookie | Interrupts its writers |
+| Write filler entries until the files are full | 32 MiB per interval, however little was written |
+| Rotate the entry log, checkpoint, and overwrite the journal before the checkpoint | Chosen. It writes each byte once more, and only below about 2 MiB/s |
+
+Plain zeros would lose data. BookKeeper rewrites its checkpoint file in place; after a crash at that moment it replays the
+journal from the beginning, and stops at the first zero length. The erased range therefore becomes one padding record.
+`RetentionTest` replays such a journal, and searches all files of an idle node for an expired row.
