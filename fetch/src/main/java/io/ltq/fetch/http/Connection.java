@@ -1,5 +1,7 @@
 package io.ltq.fetch.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
@@ -24,16 +26,10 @@ import org.slf4j.LoggerFactory;
 abstract class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    /**
-     * TCP_USER_TIMEOUT. Linux counts it from the first retransmission, at least 200 ms after the write, and then drops
-     * the connection even while this process is paused. The sum is {@link SendAuthority#FORWARDING_BOUND_NANOS}.
-     */
-    private static final int RETRANSMISSION_TIMEOUT_MS = 300;
-
-    /** Unacknowledged packets may be waiting in a congested network's queue; see journal/pod-permits.md. */
-    private static final long CONGESTED_ARRIVAL_BOUND_NANOS = 8 * SendAuthority.FORWARDING_BOUND_NANOS;
-
-    private static final int ETIMEDOUT = 110;
+    private static final int MIN_RETRANSMISSION_DELAY_MS = 200;
+    /** Linux counts it from the first retransmission, and then drops the connection even while this process is paused. */
+    private static final int TCP_USER_TIMEOUT_MS =
+            (int) NANOSECONDS.toMillis(SendAuthority.RETRANSMISSION_BOUND_NANOS) - MIN_RETRANSMISSION_DELAY_MS;
 
     final PodHttpClient client;
     final OriginPool pool;
@@ -46,14 +42,14 @@ abstract class Connection {
 
     private boolean writeBlocked;
     private boolean closed;
-    private boolean unacknowledged;
+    private boolean closedByPeer;
 
     Connection(OriginPool pool, Channel channel) {
         this.client = pool.client;
         this.pool = pool;
         this.channel = channel;
         if (Transports.isEpoll()) {
-            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, RETRANSMISSION_TIMEOUT_MS);
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS);
         }
     }
 
@@ -66,6 +62,15 @@ abstract class Connection {
     /** Returns whether a request that is not known to have arrived has lost its authority. */
     abstract boolean hasUnauthorizedRequest();
 
+    /** Confirms the arrival of {@code transfer} from evidence that must be polled, if there is any. */
+    void updateConfirmation(Transfer transfer) {}
+
+    /** Returns whether a round trip that began at {@code sinceNanos} or later has completed; if not, begins one. */
+    abstract boolean verifyRoundTrip(long sinceNanos);
+
+    /** Returns for how long the server has sent nothing although an acknowledgement is due. */
+    abstract long getSilenceNanos();
+
     /** Fails the open transfers of this closed connection; {@code failure} is null if the peer closed it. */
     abstract void failTransfers(@Nullable Failure failure);
 
@@ -73,9 +78,8 @@ abstract class Connection {
         return closed;
     }
 
-    /** Returns for how long a request that is given up now may still reach the pod. */
-    final long getArrivalBoundNanos() {
-        return unacknowledged ? CONGESTED_ARRIVAL_BOUND_NANOS : SendAuthority.FORWARDING_BOUND_NANOS;
+    final boolean isClosedByPeer() {
+        return closedByPeer;
     }
 
     /** Returns whether the socket has not accepted all bytes of the last write. */
@@ -101,12 +105,13 @@ abstract class Connection {
         });
     }
 
-    /** Resets the connection, discarding all unsent bytes. */
+    /** Resets the connection, discarding all unsent bytes. {@code failure} is null if the peer closed it. */
     final void closeConnection(@Nullable Failure failure) {
         if (closed) {
             return;
         }
         closed = true;
+        closedByPeer = failure == null;
         // Closing from the first context bypasses the TLS handler, which would flush first.
         ChannelHandlerContext firstContext = channel.pipeline().firstContext();
         if (firstContext != null) {
@@ -124,8 +129,13 @@ abstract class Connection {
                 "Connection to {} failed: {}",
                 pool.rules.origin(),
                 cause.getClass().getName());
-        unacknowledged |= cause instanceof Errors.NativeIoException error && error.expectedErr() == -ETIMEDOUT;
-        closeConnection(unacknowledged ? Failure.INTERRUPTED : null);
+        boolean pathFailed = cause instanceof Errors.NativeIoException error
+                && error.expectedErr() != Errors.ERRNO_ECONNRESET_NEGATIVE
+                && error.expectedErr() != Errors.ERRNO_EPIPE_NEGATIVE;
+        if (pathFailed && !closed) {
+            pool.handlePathFailure();
+        }
+        closeConnection(pathFailed ? Failure.INTERRUPTED : null);
     }
 
     private void endWrite(ChannelFuture write, List<Exchange> exchanges) {

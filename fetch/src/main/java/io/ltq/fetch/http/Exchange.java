@@ -23,6 +23,12 @@ public interface Exchange {
         /** Returns whether the pod has sent the whole response, which may still be in decoding. */
         boolean isReceived();
 
+        /**
+         * Returns whether the pod is known to have had the request for {@code timeoutNanos}, delays in buffers and in the
+         * network aside. If the evidence is missing, this probes the server, and the caller asks again later.
+         */
+        boolean hasTimedOut(long timeoutNanos);
+
         void cancelExchange();
     }
 
@@ -51,7 +57,10 @@ public interface Exchange {
     /** Loads what the handling of the response reads into the processor's cache. */
     void prefetchState(Prefetcher prefetcher);
 
-    /** Reports, once per written request, that it arrives within {@code delayNanos} from now or never. */
+    /**
+     * Reports, once per written request, that it arrives within {@code delayNanos} from now or never. It may follow the
+     * end of the exchange.
+     */
     void onArrivalBounded(long delayNanos);
 
     /** Receives the final response head and returns whether the body is needed. */

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -30,6 +31,10 @@ final class Http1Connection extends Connection {
 
     private final byte[] commonHead;
     private @Nullable Transfer transfer;
+    /** When the current request or the probe that followed it was sent. */
+    private long lastSentNanos;
+
+    private boolean probing;
     private boolean reused;
     private boolean keepAlive;
 
@@ -62,6 +67,7 @@ final class Http1Connection extends Connection {
             Exchange.WriteDecision decision = exchange.beginWrite(candidate);
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
+                lastSentNanos = candidate.sentNanos;
                 pool.updateConnection(this, false, false);
                 writeRequests(encodeRequest(exchange), List.of(exchange));
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
@@ -75,8 +81,39 @@ final class Http1Connection extends Connection {
 
     @Override
     void cancelTransfer(Transfer cancelled) {
+        updateConfirmation(cancelled);
         transfer = null;
-        closeConnection(null);
+        closeConnection(Failure.INTERRUPTED);
+    }
+
+    /** Without epoll there is no evidence, and the timeout runs from the write. */
+    @Override
+    void updateConfirmation(Transfer current) {
+        if (current.isConfirmed() || isWriteBlocked()) {
+            return;
+        }
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            current.confirmArrival(current.sentNanos);
+            return;
+        }
+        long ageNanos = TcpLiveness.getAcknowledgementAgeNanos(socket);
+        if (ageNanos != TcpLiveness.UNACKNOWLEDGED) {
+            current.confirmArrival(client.clock.getNanos() - ageNanos);
+        }
+    }
+
+    @Override
+    boolean verifyRoundTrip(long sinceNanos) {
+        boolean verified = pool.roundTrips.hasRoundTripSince(sinceNanos)
+                || !(channel instanceof EpollSocketChannel socket)
+                || TcpLiveness.hasRecentAcknowledgement(socket);
+        setProbing(!verified);
+        return verified;
+    }
+
+    @Override
+    long getSilenceNanos() {
+        return client.clock.getNanos() - Math.max(lastSentNanos, pool.roundTrips.getLastReceiptNanos());
     }
 
     @Override
@@ -92,6 +129,22 @@ final class Http1Connection extends Connection {
             failed.failTransfer(requireNonNullElse(
                     failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
         }
+    }
+
+    private void setProbing(boolean enabled) {
+        if (probing != enabled && channel instanceof EpollSocketChannel socket) {
+            probing = enabled;
+            lastSentNanos = client.clock.getNanos();
+            TcpLiveness.setProbing(socket, enabled);
+        }
+    }
+
+    private void receiveHead(Transfer current, ResponseHead head) {
+        long nowNanos = client.clock.updateTime();
+        pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
+        setProbing(false);
+        current.confirmArrival(nowNanos);
+        current.receiveHead(head);
     }
 
     private ByteBuf encodeRequest(Exchange exchange) {
@@ -131,7 +184,7 @@ final class Http1Connection extends Connection {
                 response.headers()
                         .iteratorCharSequence()
                         .forEachRemaining(field -> head.addField(field.getKey(), field.getValue()));
-                current.receiveHead(head);
+                receiveHead(current, head);
             }
             if (message instanceof HttpContent content && current.hasHead()) {
                 current.receiveContent(content.content(), content.content().readableBytes());

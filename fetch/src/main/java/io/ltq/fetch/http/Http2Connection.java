@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.FetchCounter;
@@ -27,8 +28,16 @@ final class Http2Connection extends Connection {
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
 
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
+    /**
+     * A congested connection can keep a request in its send buffer for several round trips, which TCP_USER_TIMEOUT does
+     * not bound. It is reset if a request without authority is unconfirmed for this long.
+     */
+    private static final long MAX_UNAUTHORIZED_TRANSIT_NANOS = MILLISECONDS.toNanos(900);
+    /** A connection that is silent for this long when a stream is cancelled takes no more requests. */
+    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(2500);
 
     private final Int2ObjectOpenHashMap<Transfer> streams = new Int2ObjectOpenHashMap<>();
+    private final Http2Liveness liveness = new Http2Liveness();
     private final HpackEncoder encoder;
     private final List<Exchange> written = new ArrayList<>();
     private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
@@ -36,11 +45,6 @@ final class Http2Connection extends Connection {
     private final Prefetcher prefetcher = new Prefetcher();
     private long maxStreamCount = Integer.MAX_VALUE;
     private int nextStreamId = 1;
-    /** TCP delivers in order, so all requests up to this one have arrived. */
-    private int lastAnsweredStreamId;
-    /** The streams from this one on were opened after the last response head was received. */
-    private int firstSilentStreamId;
-
     private boolean draining;
     private boolean reportedAvailable = true;
     private boolean reportedIdle = true;
@@ -74,19 +78,15 @@ final class Http2Connection extends Connection {
         if (corked) {
             setCorked(false);
         }
+        client.monitorConnection(this);
         reportState();
     }
 
     @Override
     void cancelTransfer(Transfer transfer) {
         streams.remove(transfer.streamId);
-        boolean mayArriveLate = transfer.streamId > lastAnsweredStreamId && (isWriteBlocked() || !Transports.isEpoll());
-        if (mayArriveLate) {
-            closeConnection(Failure.INTERRUPTED);
-            return;
-        }
-        // A connection that was silent for a whole timeout may be dead behind a proxy; new requests get another.
-        draining |= transfer.streamId >= firstSilentStreamId;
+        // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
+        draining |= !transfer.isConfirmed() || getSilenceNanos() >= MAX_SILENCE_NANOS;
         channel.write(Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);
         reportState();
@@ -94,8 +94,32 @@ final class Http2Connection extends Connection {
 
     @Override
     boolean hasUnauthorizedRequest() {
-        return streams.values().stream()
-                .anyMatch(transfer -> transfer.streamId > lastAnsweredStreamId && !transfer.exchange.isAuthorized());
+        return liveness.hasUnauthorizedRequest(client.clock.getNanos());
+    }
+
+    @Override
+    boolean verifyRoundTrip(long sinceNanos) {
+        boolean verified = liveness.roundTrips.hasRoundTripSince(sinceNanos);
+        if (!verified) {
+            sendPing();
+        }
+        return verified;
+    }
+
+    @Override
+    long getSilenceNanos() {
+        return liveness.getSilenceNanos(client.clock.getNanos());
+    }
+
+    /** Probes or resets the connection if a confirmation is overdue. Returns whether any request is unconfirmed. */
+    boolean checkUnconfirmedRequests() {
+        long nowNanos = client.clock.getNanos();
+        if (liveness.hasUnauthorizedRequest(nowNanos - MAX_UNAUTHORIZED_TRANSIT_NANOS)) {
+            closeConnection(Failure.AUTHORITY_LOST);
+        } else if (liveness.hasUnconfirmedRequest(nowNanos - Transfer.TOLERATED_TRANSIT_NANOS)) {
+            sendPing();
+        }
+        return liveness.hasUnconfirmedRequest(nowNanos);
     }
 
     @Override
@@ -103,6 +127,14 @@ final class Http2Connection extends Connection {
         List<Transfer> failed = List.copyOf(streams.values());
         streams.clear();
         failed.forEach(transfer -> transfer.failTransfer(requireNonNullElse(failure, Failure.INTERRUPTED)));
+        liveness.boundArrivals();
+    }
+
+    /** Records that bytes were read, before their frames are decoded. */
+    void recordReceipt() {
+        long nowNanos = client.clock.updateTime();
+        liveness.roundTrips.recordReceipt(nowNanos);
+        pool.roundTrips.recordReceipt(nowNanos);
     }
 
     /** Overlaps the cache misses on requests that were last touched a response time ago. */
@@ -127,8 +159,7 @@ final class Http2Connection extends Connection {
         if (transfer == null) {
             return;
         }
-        lastAnsweredStreamId = Math.max(lastAnsweredStreamId, streamId);
-        firstSilentStreamId = nextStreamId;
+        liveness.recordAnswer(transfer, client.clock.getNanos());
         if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
             transfer.receiveHead(head);
         }
@@ -152,12 +183,16 @@ final class Http2Connection extends Connection {
         }
     }
 
-    void failStream(int streamId, Failure failure) {
-        Transfer transfer = streams.remove(streamId);
+    void receiveReset(int streamId, Failure failure) {
+        Transfer transfer = streams.get(streamId);
         if (transfer != null) {
-            transfer.failTransfer(failure);
-            reportState();
+            liveness.recordAnswer(transfer, client.clock.getNanos());
+            failStream(streamId, failure);
         }
+    }
+
+    void receivePingAck() {
+        liveness.recordPingAck(client.clock.getNanos());
     }
 
     void receiveGoAway(int lastStreamId) {
@@ -200,6 +235,7 @@ final class Http2Connection extends Connection {
                 case WRITE -> {
                     Http2Frames.writeRequest(nextStreamId, exchange, encoder, output);
                     streams.put(nextStreamId, transfer);
+                    liveness.addTransfer(transfer);
                     nextStreamId += 2;
                     written.add(exchange);
                 }
@@ -211,6 +247,22 @@ final class Http2Connection extends Connection {
             queue.addFirst(deferred.removeLast());
         }
         return output;
+    }
+
+    private void sendPing() {
+        if (liveness.tryBeginPing(client.clock.getNanos())) {
+            // Not flushed here: a write error would end the transfers while the caller examines one.
+            channel.write(Http2Frames.writePing(channel.alloc().ioBuffer()));
+            client.flushLater(channel);
+        }
+    }
+
+    private void failStream(int streamId, Failure failure) {
+        Transfer transfer = streams.remove(streamId);
+        if (transfer != null) {
+            transfer.failTransfer(failure);
+            reportState();
+        }
     }
 
     private boolean setCorked(boolean corked) {
@@ -235,7 +287,7 @@ final class Http2Connection extends Connection {
 
     private void reportState() {
         if (isExhausted() && streams.isEmpty()) {
-            closeConnection(null);
+            closeConnection(Failure.INTERRUPTED);
         }
         if (!isClosed() && (hasCapacity() != reportedAvailable || streams.isEmpty() != reportedIdle)) {
             reportedAvailable = hasCapacity();

@@ -29,6 +29,10 @@ final class Http2Frames {
         return writeFrameHeader(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, output);
     }
 
+    static ByteBuf writePing(ByteBuf output) {
+        return writeFrameHeader(Long.BYTES, Http2FrameTypes.PING, 0, 0, output).writeLong(0);
+    }
+
     static ByteBuf writePingAck(long data, ByteBuf output) {
         return writeFrameHeader(Long.BYTES, Http2FrameTypes.PING, Http2Flags.ACK, 0, output)
                 .writeLong(data);

@@ -37,6 +37,7 @@ final class Http2Reader extends ByteToMessageDecoder {
     /** Reads whole frames only, so that {@code input} always starts at a frame header. */
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        connection.recordReceipt();
         try {
             ByteBuf frames = input.readSlice(scanFrames(input));
             connection.prefetchStreams(answeredStreamIds);
@@ -119,7 +120,7 @@ final class Http2Reader extends ByteToMessageDecoder {
 
         @Override
         public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-            connection.failStream(
+            connection.receiveReset(
                     streamId,
                     errorCode == Http2Error.REFUSED_STREAM.code() ? Failure.INTERRUPTED : Failure.UNREACHABLE);
         }
@@ -135,6 +136,11 @@ final class Http2Reader extends ByteToMessageDecoder {
         public void onPingRead(ChannelHandlerContext context, long data) {
             connection.sendControlFrame(
                     Http2Frames.writePingAck(data, context.alloc().ioBuffer()));
+        }
+
+        @Override
+        public void onPingAckRead(ChannelHandlerContext context, long data) {
+            connection.receivePingAck();
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.ltq.fetch.http;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
@@ -25,18 +26,11 @@ import org.slf4j.LoggerFactory;
 final class OriginPool {
     private static final Logger LOG = LoggerFactory.getLogger(OriginPool.class);
 
-    /** Concurrent attempts grow with the established connections, which keeps a burst within a listen backlog. */
-    private static final int MIN_CONCURRENT_ATTEMPTS = 32;
-
-    private static final int MAX_CONCURRENT_ATTEMPTS = 128;
     private static final long CONNECT_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-    /**
-     * A server whose listen backlog is full drops a SYN, and TCP repeats it only after a second. So once an origin's
-     * connect time is known, a plain connection attempt is replaced after a multiple of it.
-     */
-    private static final int CONNECT_TIMEOUT_FACTOR = 4;
-
-    private static final long MIN_CONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+    /** If TCP gives up although the origin has sent something this recently, the path is congested, not broken. */
+    private static final long MAX_CONGESTED_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
+    /** For how long after that connection attempts do not time out. */
+    private static final long CONGESTION_GRACE_NANOS = SECONDS.toNanos(15);
 
     /** The running clock's time and total stall at the start of a connection attempt, and its timeout. */
     private record Attempt(long startNanos, long stalledNanos, long timeoutNanos) {}
@@ -46,7 +40,9 @@ final class OriginPool {
     final Origin origin;
     final HeaderField authority;
     final byte[] http1CommonHead;
+    final RoundTrips roundTrips = new RoundTrips();
 
+    private final ConnectPacer pacer = new ConnectPacer();
     private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
     private final ArrayDeque<Exchange> newConnectionQueue = new ArrayDeque<>(1);
     /** The last is used first, so that surplus connections stay idle and expire. */
@@ -55,8 +51,8 @@ final class OriginPool {
     private int establishedCount;
     private int attemptCount;
     private long nextAttemptNanos;
+    private long congestedUntilNanos;
     private long lastEstablishedNanos = -1;
-    private long connectTimeoutNanos = Connector.CONNECT_TIMEOUT_NANOS;
     /** Whether the origin speaks HTTP/2, or may do so until ALPN says otherwise. */
     private boolean multiplexed;
 
@@ -98,9 +94,7 @@ final class OriginPool {
             }
         }
         int shortfall = available.isEmpty() ? queue.size() : 0;
-        int attemptLimit = multiplexed
-                ? 1
-                : Math.min(Math.max(establishedCount, MIN_CONCURRENT_ATTEMPTS), MAX_CONCURRENT_ATTEMPTS);
+        int attemptLimit = multiplexed ? 1 : pacer.getAttemptLimit(establishedCount, client.connectingPoolCount);
         for (int count = Math.min(shortfall + newConnectionQueue.size(), attemptLimit) - attemptCount;
                 count > 0 && hasExchanges();
                 count--) {
@@ -139,15 +133,36 @@ final class OriginPool {
         removeIfUnused();
     }
 
+    /** Reacts to a connection on which TCP has given up, before that connection is removed. */
+    void handlePathFailure() {
+        long nowNanos = client.clock.updateTime();
+        if (nowNanos - roundTrips.getLastReceiptNanos() < MAX_CONGESTED_SILENCE_NANOS) {
+            congestedUntilNanos = nowNanos + CONGESTION_GRACE_NANOS;
+        } else if (!multiplexed) {
+            // Each idle connection to a lost host would hold a retry until TCP gives up again.
+            List.copyOf(available).forEach(connection -> connection.closeConnection(Failure.INTERRUPTED));
+        }
+    }
+
+    private long getConnectTimeoutNanos() {
+        return Math.max(Connector.CONNECT_TIMEOUT_NANOS, congestedUntilNanos - client.clock.getNanos());
+    }
+
     private void openConnection() {
-        attemptCount++;
-        Attempt attempt = new Attempt(client.clock.updateTime(), client.clock.getStalledNanos(), connectTimeoutNanos);
+        if (attemptCount++ == 0) {
+            client.connectingPoolCount++;
+        }
+        long timeoutNanos =
+                origin.secure() || multiplexed ? getConnectTimeoutNanos() : pacer.getReplacementDelayNanos();
+        Attempt attempt = new Attempt(client.clock.updateTime(), client.clock.getStalledNanos(), timeoutNanos);
         Connector connector = client.connector;
         connector
                 .applyTimeout(connector.openChannel(rules, TlsContexts.HTTP_2_OR_1), attempt.timeoutNanos())
                 .thenCompose(this::startProtocol)
                 .whenComplete((connection, error) -> {
-                    attemptCount--;
+                    if (--attemptCount == 0) {
+                        client.connectingPoolCount--;
+                    }
                     client.clock.updateTime();
                     if (error == null) {
                         addConnection(connection, attempt);
@@ -169,24 +184,17 @@ final class OriginPool {
         }
         Connection connection = new Http2Connection(this, channel);
         return client.connector
-                .applyTimeout(connection.readiness, Connector.CONNECT_TIMEOUT_NANOS)
+                .applyTimeout(connection.readiness, getConnectTimeoutNanos())
                 .whenComplete((ready, error) -> {
                     if (error != null) {
-                        connection.closeConnection(null);
+                        connection.closeConnection(Failure.INTERRUPTED);
                     }
                 });
     }
 
-    private void adaptConnectTimeout(Attempt attempt) {
-        long timeoutNanos = CONNECT_TIMEOUT_FACTOR * (client.clock.getNanos() - attempt.startNanos());
-        if (!origin.secure() && !multiplexed) {
-            connectTimeoutNanos =
-                    Math.min(Math.max(timeoutNanos, MIN_CONNECT_TIMEOUT_NANOS), Connector.CONNECT_TIMEOUT_NANOS);
-        }
-    }
-
     private void addConnection(Connection connection, Attempt attempt) {
-        adaptConnectTimeout(attempt);
+        pacer.recordConnectTime(client.clock.getNanos() - attempt.startNanos());
+        roundTrips.recordRoundTrip(attempt.startNanos(), client.clock.getNanos());
         establishedCount++;
         lastEstablishedNanos = client.clock.getNanos();
         updateConnection(connection, true, true);
@@ -204,11 +212,17 @@ final class OriginPool {
         boolean abandonedEarly =
                 error instanceof TimeoutException && attempt.timeoutNanos() < Connector.CONNECT_TIMEOUT_NANOS;
         if (abandonedEarly && !acceptedOthers) {
-            adaptConnectTimeout(attempt);
+            pacer.recordConnectTime(client.clock.getNanos() - attempt.startNanos());
         }
         long stalledNanos = client.clock.getStalledNanos() - attempt.stalledNanos();
-        boolean localFault = error instanceof ChannelException || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4;
-        if (localFault || abandonedEarly || acceptedOthers || establishedCount > 0) {
+        boolean localFault = error instanceof ChannelException
+                || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4
+                || (error instanceof TimeoutException && client.congestion.isCongested(client.clock.getNanos()));
+        // An HTTP/2 server that works would have answered a PING on an established connection.
+        boolean hanging = multiplexed
+                && error instanceof TimeoutException
+                && roundTrips.getLastReceiptNanos() < attempt.startNanos();
+        if (localFault || abandonedEarly || acceptedOthers || (establishedCount > 0 && !hanging)) {
             nextAttemptNanos = client.clock.getNanos() + CONNECT_BACKOFF_NANOS;
             queue.addAll(newConnectionQueue);
             newConnectionQueue.clear();
@@ -229,7 +243,12 @@ final class OriginPool {
     }
 
     private void removeIfUnused() {
-        if (establishedCount == 0 && attemptCount == 0 && !hasExchanges()) {
+        if (establishedCount > 0 || attemptCount > 0 || hasExchanges()) {
+            return;
+        }
+        if (client.clock.getNanos() < congestedUntilNanos) {
+            client.dispatchOnNextTick(this);
+        } else {
             client.removePool(this);
         }
     }

@@ -42,24 +42,34 @@ public final class PodHttpClient implements AutoCloseable {
     /** Idle connections are closed to keep this fraction of the limit spare for the small origins of all loops. */
     private static final int SPARE_FRACTION_DIVISOR = 64;
 
+    private static final long MONITORING_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+
     final EventLoop eventLoop;
     final Connector connector;
     final ClientResources resources;
     final RunningClock clock;
     final FetchCounters counters;
+    final CongestionDetector congestion = new CongestionDetector();
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
     private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
-    /** Pools that need a connection and may not open it yet. */
+    /** Pools that need a connection and may not open it yet, or that are unused and may not be removed yet. */
     private final ObjectLinkedOpenHashSet<OriginPool> waitingPools = new ObjectLinkedOpenHashSet<>();
 
     private final Set<Connection> connections = new HashSet<>();
     private final Set<Connection> blockedConnections = new HashSet<>();
+    /** The connections that may have requests whose arrival is unconfirmed. */
+    private final Set<Http2Connection> monitoredConnections = new HashSet<>();
+
     private final ObjectLinkedOpenHashSet<Connection> idleConnections = new ObjectLinkedOpenHashSet<>();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
+    private long nextMonitoringNanos;
     private boolean closed;
+
+    /** The number of pools with a connection attempt in progress. */
+    int connectingPoolCount;
 
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
@@ -90,9 +100,13 @@ public final class PodHttpClient implements AutoCloseable {
         }
     }
 
-    /** Closes idle connections that have expired or are needed elsewhere, and lets waiting pools open new ones. */
+    /** Probes connections, closes idle ones that have expired or are needed elsewhere, and lets waiting pools connect. */
     public void maintainConnections() {
         resetUnauthorizedConnections();
+        if (clock.getNanos() >= nextMonitoringNanos) {
+            nextMonitoringNanos = clock.getNanos() + MONITORING_INTERVAL_NANOS;
+            monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
+        }
         boolean closedOne = true;
         while (closedOne) {
             closedOne = closeIdleConnection(isNearLimit() ? EVICTION_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
@@ -129,6 +143,14 @@ public final class PodHttpClient implements AutoCloseable {
         workListener.run();
     }
 
+    void dispatchOnNextTick(OriginPool pool) {
+        waitingPools.add(pool);
+    }
+
+    void monitorConnection(Http2Connection connection) {
+        monitoredConnections.add(connection);
+    }
+
     void flushLater(Channel channel) {
         unflushedChannels.add(channel);
     }
@@ -150,7 +172,7 @@ public final class PodHttpClient implements AutoCloseable {
         connections.add(connection);
         counters.addCount(FetchCounter.CONNECTIONS_OPENED, 1);
         if (closed) {
-            connection.closeConnection(null);
+            connection.closeConnection(Failure.AUTHORITY_LOST);
         }
     }
 
@@ -191,7 +213,7 @@ public final class PodHttpClient implements AutoCloseable {
 
     private void dispatchPool(OriginPool pool) {
         if (!pool.dispatchExchanges()) {
-            waitingPools.add(pool);
+            dispatchOnNextTick(pool);
         }
     }
 
@@ -202,7 +224,7 @@ public final class PodHttpClient implements AutoCloseable {
                 || oldest.pool.needsIdleConnections()) {
             return false;
         }
-        oldest.closeConnection(null);
+        oldest.closeConnection(Failure.INTERRUPTED);
         return true;
     }
 }

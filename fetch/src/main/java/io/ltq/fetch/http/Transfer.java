@@ -1,15 +1,27 @@
 package io.ltq.fetch.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The response side of one written request, for both protocols: body limits, content decoding, and the guarantee that
- * the exchange learns of its arrival and of its end once. Confined to the connection's event loop.
+ * One written request and its response, for both protocols: the timeout rule, body limits, content decoding, and the
+ * guarantee that the exchange learns of its arrival and of its end once. Times are on the running clock. Confined to the
+ * connection's event loop.
  */
 final class Transfer implements Exchange.Handle {
+    /** The delay in each direction that may count toward a timeout, so that a busy connection needs no probe. */
+    static final long TOLERATED_TRANSIT_NANOS = MILLISECONDS.toNanos(200);
+    /** The most by which a server can postpone a timeout by delaying its acknowledgements. */
+    private static final long MAX_TRANSIT_NANOS = SECONDS.toNanos(15);
+
+    private static final long UNCONFIRMED = -1;
+
     /** An unneeded body up to this size is read, which costs less than replacing an HTTP/1.1 connection. */
     private static final int MAX_DISCARDED_BYTES = 64 * 1024;
     /** A larger body is decoded and hashed off the event loop. */
@@ -17,11 +29,15 @@ final class Transfer implements Exchange.Handle {
 
     final Exchange exchange;
     final int streamId;
+    final long sentNanos;
     private final Connection connection;
     private @Nullable ResponseHead head;
     private @Nullable BodyBuffer buffer;
     private int contentLength = -1;
     private long receivedBytes;
+    /** By when the server's host had received the request. */
+    private long confirmedNanos = UNCONFIRMED;
+
     private boolean arrivalBounded;
     private boolean ended;
 
@@ -29,6 +45,28 @@ final class Transfer implements Exchange.Handle {
         this.exchange = exchange;
         this.connection = connection;
         this.streamId = streamId;
+        sentNanos = connection.client.clock.getNanos();
+    }
+
+    boolean isConfirmed() {
+        return confirmedNanos != UNCONFIRMED;
+    }
+
+    /** Records that the server's host had received the request by {@code timeNanos}. */
+    void confirmArrival(long timeNanos) {
+        if (!isConfirmed()) {
+            confirmedNanos = Math.max(timeNanos, sentNanos);
+            boundArrivalIfEnded();
+        }
+    }
+
+    /** An unconfirmed request has no bound while its connection is open: it may still be in the send buffer. */
+    void boundArrivalIfEnded() {
+        if (ended && (isConfirmed() || connection.isClosedByPeer())) {
+            boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
+        } else if (ended && connection.isClosed()) {
+            boundArrival(SendAuthority.ARRIVAL_BOUND_NANOS);
+        }
     }
 
     boolean hasHead() {
@@ -37,6 +75,7 @@ final class Transfer implements Exchange.Handle {
 
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
+        connection.client.congestion.recordResponse(sentNanos, connection.client.clock.getNanos());
         boundArrival(0);
         if (!exchange.onHead(responseHead)) {
             return;
@@ -96,6 +135,28 @@ final class Transfer implements Exchange.Handle {
         return ended;
     }
 
+    /** See journal/fetch-timeouts.md. */
+    @Override
+    public boolean hasTimedOut(long timeoutNanos) {
+        long nowNanos = connection.client.clock.getNanos();
+        long overdueNanos = nowNanos - sentNanos - timeoutNanos;
+        if (overdueNanos < 0) {
+            return false;
+        }
+        connection.updateConfirmation(this);
+        if (isConfirmed()) {
+            long deadlineNanos = Math.max(sentNanos, confirmedNanos - TOLERATED_TRANSIT_NANOS) + timeoutNanos;
+            if (nowNanos >= deadlineNanos && connection.verifyRoundTrip(deadlineNanos - TOLERATED_TRANSIT_NANOS)) {
+                return true;
+            }
+        }
+        // A process without authority may itself be cut off from the network.
+        boolean serverSilent = connection.getSilenceNanos() >= timeoutNanos
+                && exchange.isAuthorized()
+                && !connection.client.congestion.isCongested(nowNanos);
+        return serverSilent || overdueNanos >= MAX_TRANSIT_NANOS;
+    }
+
     @Override
     public void cancelExchange() {
         if (!ended) {
@@ -106,7 +167,7 @@ final class Transfer implements Exchange.Handle {
 
     private void endWithoutBody() {
         ended = true;
-        boundArrival(connection.getArrivalBoundNanos());
+        boundArrivalIfEnded();
         if (buffer != null) {
             buffer.releaseReservation();
             buffer = null;

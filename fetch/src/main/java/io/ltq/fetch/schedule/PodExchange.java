@@ -179,6 +179,10 @@ final class PodExchange implements Exchange {
         return requireNonNull(handle).isReceived();
     }
 
+    boolean hasTimedOut(long timeoutNanos) {
+        return requireNonNull(handle).hasTimedOut(timeoutNanos);
+    }
+
     /** Abandons a sent request for which no open session waits. */
     void cancelExchange() {
         requireNonNull(handle).cancelExchange();

@@ -11,6 +11,7 @@ import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.ResponseHead;
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
+import java.util.Set;
 
 /** Decides which responses and failures lead to another request, and obeys a pod's request to pause. */
 final class RetryPolicy {
@@ -22,6 +23,9 @@ final class RetryPolicy {
     private static final long MAX_RATE_LIMIT_PAUSE_MS = 600_000;
     /** A failing pod may be skipped for 5 s at most. */
     private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
+
+    private static final Set<Failure> NETWORK_FAILURES =
+            Set.of(Failure.CONNECT_TIMEOUT, Failure.UNREACHABLE, Failure.INTERRUPTED);
 
     private final PodScheduler scheduler;
 
@@ -56,6 +60,11 @@ final class RetryPolicy {
     }
 
     void handleFailure(PodRequest request, Failure failure) {
+        // A process without authority may itself be cut off from the network.
+        if (NETWORK_FAILURES.contains(failure) && scheduler.getPermitCount(request.location.shard()) == 0) {
+            scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            return;
+        }
         switch (failure) {
             case AUTHORITY_LOST, NO_BUFFER_SPACE ->
                 scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);

@@ -20,6 +20,8 @@ final class StragglerMonitor {
             SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
     /** A hedge leaves this many permits for the documents that the slow one links to. */
     private static final int HEDGE_RESERVE_PERMITS = 4;
+    /** A request whose timeout awaits a probe is checked again after this fraction of the time since it was due. */
+    private static final int RECHECK_DIVISOR = 8;
 
     private static final FetchResult TIMEOUT = new FetchResult.Missed(Reason.TIMEOUT, 0);
 
@@ -35,9 +37,11 @@ final class StragglerMonitor {
     void scheduleCheck(PodExchange exchange) {
         PodRequest request = exchange.request;
         long delayNanos = request.hasWaiters() ? request.getMinTimeoutNanos() : ABANDON_NANOS;
+        long dueNanos =
+                exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos);
+        long nowNanos = scheduler.clock.getNanos();
         scheduler.wheel.schedulePod(
-                request.pod,
-                exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos));
+                request.pod, Math.max(dueNanos, nowNanos + (nowNanos - dueNanos) / RECHECK_DIVISOR));
     }
 
     void checkExchanges(Pod pod, long nowNanos) {
@@ -52,11 +56,14 @@ final class StragglerMonitor {
     private void checkExchange(PodExchange exchange, long nowNanos) {
         PodRequest request = exchange.request;
         long ageNanos = nowNanos - exchange.startNanos;
-        boolean timedOut = request.hasWaiters() && ageNanos >= request.getMinTimeoutNanos();
-        if (timedOut) {
+        if (request.hasWaiters() && exchange.hasTimedOut(request.getMinTimeoutNanos())) {
+            long expiredNanos = request.getMinTimeoutNanos();
             recordTimeout(exchange, nowNanos);
             request.removeWaiters(
-                    waiter -> ageNanos >= MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs()),
+                    waiter -> {
+                        long timeoutNanos = MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs());
+                        return timeoutNanos == expiredNanos || exchange.hasTimedOut(timeoutNanos);
+                    },
                     waiter -> scheduler.outcomes.completeWaiter(waiter, TIMEOUT));
         }
         if (!request.isNeeded() && ageNanos >= ABANDON_NANOS) {
@@ -85,7 +92,7 @@ final class StragglerMonitor {
         if (!exchange.answered
                 && exchange.startNanos >= pod.lastResponseNanos
                 && ++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
-            pod.silenceNanos = nowNanos - exchange.startNanos;
+            pod.silenceNanos = exchange.request.getMinTimeoutNanos();
             pod.unavailableUntilNanos = nowNanos + UNAVAILABLE_NANOS;
             pod.evidenceExpiryNanos = exchange.request.sentAtNanos + pod.silenceNanos + UNAVAILABLE_NANOS;
         }

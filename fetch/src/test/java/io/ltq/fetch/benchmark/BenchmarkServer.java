@@ -91,6 +91,8 @@ public final class BenchmarkServer {
     private static ChannelHandler createHttp2Handler() {
         Http2ConnectionHandler handler = new Http2ConnectionHandlerBuilder()
                 .server(true)
+                .decoderEnforceMaxRstFramesPerWindow(0, 0)
+                .encoderEnforceMaxRstFramesPerWindow(0, 0)
                 .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
                 .initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(100_000))
                 .frameListener(new Http2FrameAdapter())

@@ -27,8 +27,10 @@ import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -50,7 +52,7 @@ public final class FetchBenchmark {
     private static final int VISITS_PER_POD = 100;
 
     private final LongAdder readCount = new LongAdder();
-    private final LongAdder missedCount = new LongAdder();
+    private final Map<FetchResult, Integer> missedCounts = new ConcurrentHashMap<>();
     private final LongAdder sendDelayMicros = new LongAdder();
     private final CachePolluter polluter = new CachePolluter();
     private final List<Long> loopThreadIds = new ArrayList<>();
@@ -119,7 +121,7 @@ public final class FetchBenchmark {
             readCount.increment();
             sendDelayMicros.add(Math.max(0, (int) (fetched.sentAtNanos() / 1000) - requestId));
         } else if (requestId % 2 == 0) {
-            missedCount.increment();
+            missedCounts.merge(result, 1, Integer::sum);
         }
     }
 
@@ -169,10 +171,10 @@ public final class FetchBenchmark {
                 .toArray();
         System.gc();
         System.out.printf(
-                "%.0f documents/s, %d of working pods missed, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
+                "%.0f documents/s, missed at working pods %s, %d connections, %d MB live; per document: %.2f us CPU (%.2f on event loops), "
                         + "%.0f bytes allocated, %.2f cache hits, %.2f flushes, %.0f bytes sent, %.0f us until sent, %.3f connections opened%n",
                 count / MEASURED_SECONDS,
-                missedCount.sum(),
+                missedCounts,
                 fetcher.getConnectionCount(),
                 ManagementFactory.getMemoryPoolMXBeans().stream()
                                 .filter(pool -> pool.getType() == MemoryType.HEAP)

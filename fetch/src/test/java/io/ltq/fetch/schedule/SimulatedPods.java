@@ -216,6 +216,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     private final class SimulatedTransfer implements Exchange.Handle {
         private final Exchange exchange;
+        private final long sentNanos = clock.updateTime();
         private boolean ended;
 
         SimulatedTransfer(Exchange exchange) {
@@ -237,6 +238,11 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         @Override
         public boolean isReceived() {
             return ended;
+        }
+
+        @Override
+        public boolean hasTimedOut(long timeoutNanos) {
+            return clock.getNanos() - sentNanos >= timeoutNanos;
         }
 
         @Override

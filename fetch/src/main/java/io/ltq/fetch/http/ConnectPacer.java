@@ -1,0 +1,55 @@
+package io.ltq.fetch.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The congestion control of one origin's HTTP/1.1 pool. TCP has none across connections, and each new connection puts
+ * another request into the network. So while connect times show a queue, the pool grows by only a small fraction per
+ * round trip. See journal/http-congestion.md. Confined to its event loop.
+ */
+final class ConnectPacer {
+    /** Concurrent attempts grow with the established connections, which keeps a burst within a listen backlog. */
+    private static final int INITIAL_ATTEMPT_LIMIT = 32;
+    /** The origins of one event loop share this many attempts, but each may make {@link #MIN_ATTEMPT_SHARE}. */
+    private static final int LOOP_ATTEMPT_LIMIT = 256;
+
+    private static final int MIN_ATTEMPT_SHARE = 10;
+    private static final int MAX_ATTEMPT_SHARE = 128;
+    /** Under congestion, there is one attempt for this many established connections. */
+    private static final int CONGESTED_CONNECTIONS_PER_ATTEMPT = 32;
+    /** A connect time that exceeds twice the shortest by this much indicates congestion. */
+    private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final int REPLACEMENT_DELAY_FACTOR = 4;
+    private static final long MIN_REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+    private long minConnectNanos = Connector.CONNECT_TIMEOUT_NANOS;
+    private long lastConnectNanos = Connector.CONNECT_TIMEOUT_NANOS;
+
+    /** Records the duration of an attempt that succeeded, or that was replaced while no other succeeded. */
+    void recordConnectTime(long connectNanos) {
+        lastConnectNanos = connectNanos;
+        minConnectNanos = Math.min(minConnectNanos, connectNanos);
+    }
+
+    /** Returns how many attempts may be in progress, given the number of the loop's origins that have any. */
+    int getAttemptLimit(int establishedCount, int connectingOriginCount) {
+        int congestedLimit = Math.min(1 + establishedCount / CONGESTED_CONNECTIONS_PER_ATTEMPT, MAX_ATTEMPT_SHARE);
+        if (lastConnectNanos > 2 * minConnectNanos + MAX_QUEUEING_NANOS) {
+            return congestedLimit;
+        }
+        int share = Math.min(LOOP_ATTEMPT_LIMIT / (1 + connectingOriginCount), MAX_ATTEMPT_SHARE);
+        int limit = Math.min(Math.max(establishedCount, INITIAL_ATTEMPT_LIMIT), Math.max(share, MIN_ATTEMPT_SHARE));
+        return Math.max(limit, congestedLimit);
+    }
+
+    /**
+     * Returns after how long a plain connection attempt is replaced. A server whose listen backlog is full drops a SYN,
+     * and TCP repeats it only after a second.
+     */
+    long getReplacementDelayNanos() {
+        return Math.min(
+                Math.max(REPLACEMENT_DELAY_FACTOR * lastConnectNanos, MIN_REPLACEMENT_DELAY_NANOS),
+                Connector.CONNECT_TIMEOUT_NANOS);
+    }
+}

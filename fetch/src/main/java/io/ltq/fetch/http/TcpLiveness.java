@@ -1,0 +1,39 @@
+package io.ltq.fetch.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+
+/** Linux's TCP acknowledgements and keepalive probes, which replace the PING that HTTP/1.1 lacks. */
+final class TcpLiveness {
+    static final long UNACKNOWLEDGED = Long.MAX_VALUE;
+
+    /** The least value of TCP_KEEPIDLE. */
+    private static final int MIN_IDLE_SECONDS = 1;
+
+    private TcpLiveness() {}
+
+    /** Returns the age of the last acknowledgement, or {@link #UNACKNOWLEDGED} if it does not cover all sent bytes. */
+    static long getAcknowledgementAgeNanos(EpollSocketChannel socket) {
+        if (!socket.isActive()) {
+            return UNACKNOWLEDGED;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.unacked() > 0 ? UNACKNOWLEDGED : MILLISECONDS.toNanos(info.lastAckRecv());
+    }
+
+    /** Returns whether the peer has sent a segment so recently that the kernel would not probe it. */
+    static boolean hasRecentAcknowledgement(EpollSocketChannel socket) {
+        return getAcknowledgementAgeNanos(socket) < SECONDS.toNanos(MIN_IDLE_SECONDS);
+    }
+
+    /** Makes the kernel probe the peer whenever it has no recent acknowledgement, the first time at once. */
+    static void setProbing(EpollSocketChannel socket, boolean probing) {
+        if (socket.isActive()) {
+            // Setting TCP_KEEPIDLE after SO_KEEPALIVE restarts the timer from the last received segment.
+            socket.config().setKeepAlive(probing).setTcpKeepIdle(MIN_IDLE_SECONDS);
+        }
+    }
+}
