@@ -10,7 +10,7 @@ public final class ClusterOptions {
     @Option(
             names = "--lease-ms",
             paramLabel = "MS",
-            description = "How long this node may send to pods after a renewal. Its pods fail over 1.5 s after that."
+            description = "How long this node may send to pods after a renewal. Its pods fail over 1 s after that."
                     + " Raise it if coordinator writes often take more than half of it. Default: ${DEFAULT-VALUE}.")
     private long leaseMs = MembershipConfig.DEFAULT.lease().toMillis();
 
@@ -24,7 +24,8 @@ public final class ClusterOptions {
             names = "--standby-permits",
             paramLabel = "N",
             description =
-                    "Of each pod's 10 permits, those reserved for its next owner: faster failover, lower rate per pod."
+                    "Of each pod's 10 permits, those that its next owner may use 3 s before the others. This node has at"
+                            + " most the others unanswered at once."
                             + " Default: ${DEFAULT-VALUE}.")
     private int standbyPermitCount = MembershipConfig.DEFAULT.standbyPermitCount();
 

@@ -54,7 +54,7 @@ final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     /** Bounds each step of a shutdown that needs the coordinators or other nodes. */
-    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(7);
 
     private static final long POLL_INTERVAL_MILLIS = 20;
     private static final double ENDED_QUERY_HEAP_SHARE = 0.1;

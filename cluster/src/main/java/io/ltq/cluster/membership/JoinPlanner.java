@@ -43,7 +43,7 @@ record JoinPlanner(Member self, FetchPolicy startupPolicy, MembershipConfig conf
     }
 
     private ClusterView addSelf(ClusterView view, MemberState state) {
-        return view.withMember(self, state, config.lease().toNanos(), config.standbyPermitCount());
+        return view.withMember(self, state, config.lease().toNanos(), config.getMaxInTransitCount());
     }
 
     private boolean hasOwnNodeId(Registration other) {

@@ -6,15 +6,14 @@ import java.time.Duration;
 /**
  * One node's timing settings; the nodes of a cluster may differ in them.
  *
- * @param lease how long a node may send after it began a renewal; its pods fail over 1.5 s after that
+ * @param lease how long a node may send after it began a renewal; its pods fail over 1 s after that
  * @param removalTimeout how long a member whose connections are still open may be silent before it is removed
- * @param standbyPermitCount permits of each pod reserved for the next owner, which can then use them as
- *     soon as a crashed owner is removed, 0.5 to 1.6 s earlier. Off (0) by default because every pod loses that share of
- *     its rate at all times; turn it on if no pod runs near its limit and visits are short. See journal/failover.md.
+ * @param standbyPermitCount the permits of each pod that this node never has in transit together with the others, so
+ *     that its successor can use them without waiting for the arrival bound. See journal/pod-permits.md.
  */
 public record MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {
     public static final MembershipConfig DEFAULT =
-            new MembershipConfig(Duration.ofMillis(500), Duration.ofMillis(1500), 0);
+            new MembershipConfig(Duration.ofMillis(800), Duration.ofMillis(1500), 3);
 
     private static final int MIN_LEASE_MS = 100;
     private static final int RENEWALS_PER_LEASE = 4;
@@ -33,6 +32,10 @@ public record MembershipConfig(Duration lease, Duration removalTimeout, int stan
             throw new IllegalArgumentException("the standby permit count must be in [0, " + MAX_STANDBY_PERMIT_COUNT
                     + "], got " + standbyPermitCount);
         }
+    }
+
+    int getMaxInTransitCount() {
+        return SendAuthority.POD_PERMIT_COUNT - standbyPermitCount;
     }
 
     Duration getRenewalInterval() {

@@ -235,7 +235,10 @@ final class MembershipProtocol {
         if (self != null && self.state() == MemberState.ACTIVE && authority.hasLease(time.getNanos())) {
             joined.complete(null);
         }
-        if (phase.compareTo(Phase.DRAINING) >= 0 && (self == null || self.state() == MemberState.DRAINED)) {
+        if (phase.compareTo(Phase.DRAINING) >= 0
+                && (self == null
+                        || self.state() == MemberState.DRAINED
+                        || getView().areAllMembersDraining())) {
             drained.complete(null);
         }
         if (phase == Phase.STOPPED && self == null) {

@@ -84,7 +84,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     }
 
     /**
-     * Replaces version {@code expectedVersion} of the policy on all nodes. New pod patterns pause fetching for about 2 s.
+     * Replaces version {@code expectedVersion} of the policy on all nodes. New pod patterns pause fetching for about 4 s.
      *
      * @return false if that version is not the current one; fails with {@code unavailable} without a quorum
      * @throws IllegalArgumentException if {@code newPolicy} is invalid
@@ -106,6 +106,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     @Override
     public int getPermitCount(int shard, long nowNanos) {
         return isOwnedElsewhere(shard) ? 0 : authority.getPermitCount(shard, nowNanos);
+    }
+
+    @Override
+    public int getMaxInTransitCount() {
+        return settings.config().getMaxInTransitCount();
     }
 
     @Override

@@ -12,23 +12,33 @@ import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single faults on a simulated clock. The cluster itself checks the pod limit at every arrival. */
 class MembershipProtocolTest {
     private static final FetchPolicy OTHER_POLICY = SimulatedCluster.createPolicy("other");
 
+    /** The simulated store has no watches, so a new view takes up to one renewal interval to reach a node. */
+    private static final Duration MAX_VIEW_DELAY =
+            MembershipConfig.DEFAULT.getRenewalInterval().plusMillis(25);
+
     private final SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
     private final Simulation simulation = cluster.getSimulation();
 
     @Test
-    void killedOwnerIsReplacedAboutTwoSecondsAfterItsLastRenewal() {
+    void killedOwnersPermitsReturnInTwoStages() {
         cluster.getNode(2).kill();
 
-        assertThat(measureFailover(cluster)).isBetween(ofMillis(1850), ofMillis(2150));
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1600), ofMillis(2050));
+        assertThat(cluster.getMinPermitCount()).isEqualTo(3);
+        assertThat(simulation.runUntil(() -> cluster.getMinPermitCount() == 9))
+                .isEqualTo(SimulatedSender.ARRIVAL_BOUND);
         assertThat(cluster.listMemberIndexes()).containsExactly(0, 1, 3, 4);
     }
 
@@ -36,7 +46,7 @@ class MembershipProtocolTest {
     void permitIsHeldBackUntilPausedOwnerRejoins() {
         cluster.getNode(2).pauseProcess(ofSeconds(10));
 
-        assertThat(measureFailover(cluster)).isBetween(ofMillis(1850), ofMillis(2150));
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1600), ofMillis(2150));
         simulation.runFor(ofSeconds(7));
         assertThat(cluster.getMinPermitCount()).isEqualTo(9);
 
@@ -50,7 +60,7 @@ class MembershipProtocolTest {
         SimulatedCluster shrinking = new SimulatedCluster(1, 20, MembershipConfig.DEFAULT);
         for (int index = 1; index < 20; index++) {
             shrinking.getNode(index).kill();
-            shrinking.getSimulation().runFor(ofSeconds(3));
+            shrinking.getSimulation().runFor(ofSeconds(6));
         }
         assertThat(shrinking.getMinPermitCount()).isEqualTo(6);
 
@@ -58,27 +68,44 @@ class MembershipProtocolTest {
         assertThat(shrinking.getMinPermitCount()).isEqualTo(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1200, 1500, 2000, 3000})
+    void delayedPacketsDoNotExceedThePodLimit(int delayMs) {
+        for (int index = 0; index < 5; index++) {
+            cluster.getNode(index).delayPackets(ofMillis(delayMs), ofSeconds(2 + index));
+            simulation.runFor(ofSeconds(10));
+            cluster.runUntilSettled();
+            assertThat(cluster.getNode(index).getProtocol().getStatistics().leaseExpiryCount())
+                    .isPositive();
+        }
+    }
+
     @Test
-    void standbyServesKilledOwnersPodsAsSoonAsItIsRemoved() {
-        SimulatedCluster withStandby =
-                new SimulatedCluster(1, 5, new MembershipConfig(ofMillis(500), ofMillis(1500), 3));
-        assertThat(withStandby.getMinPermitCount()).isEqualTo(7);
+    void stallsOfHalfASecondCostNoLease() {
+        SimulatedCluster large = new SimulatedCluster(1, 60, MembershipConfig.DEFAULT);
+        Simulation clock = large.getSimulation();
+        large.getCoordinator().setMaxDelayMillis(40);
+        clock.runFor(ofSeconds(1));
+        List<MembershipStatistics> initialStatistics = listStatistics(large);
 
-        withStandby.getNode(2).kill();
+        for (int round = 0; round < 10; round++) {
+            large.listRunningNodes()
+                    .forEach(node -> clock.schedule(clock.drawDuration(1000), () -> node.pauseProcess(ofMillis(500))));
+            clock.runFor(ofSeconds(2));
+        }
 
-        assertThat(measureFailover(withStandby)).isLessThan(ofMillis(800));
-        assertThat(withStandby.getMinPermitCount()).isPositive();
+        assertThat(listStatistics(large)).isEqualTo(initialStatistics);
     }
 
     @Test
     void joinAndDrainDoNotInterruptAnyPod() {
         SimulatedNode joining = cluster.startNode(5, POLICY);
-        assertThat(measureTimeBelowHalfRate(ofSeconds(5))).isLessThan(ofMillis(150));
+        assertThat(measureTimeBelowHalfRate(ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
         assertThat(joining.getJoinFuture()).isCompleted();
 
         MembershipProtocol leaving = cluster.getNode(0).getProtocol();
         CompletableFuture<Void> left = leaving.handOverPods().thenCompose(drained -> leaving.leaveCluster());
-        assertThat(measureTimeBelowHalfRate(ofSeconds(5))).isLessThan(ofMillis(150));
+        assertThat(measureTimeBelowHalfRate(ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
         assertThat(left).isCompleted();
         assertThat(cluster.getMinPermitCount()).isEqualTo(10);
     }
@@ -89,9 +116,10 @@ class MembershipProtocolTest {
                 .map(node -> node.getProtocol().handOverPods())
                 .toArray(CompletableFuture[]::new);
 
-        simulation.runFor(ofSeconds(5));
-
+        simulation.runFor(ofSeconds(3));
         assertThat(CompletableFuture.allOf(drains)).isCompleted();
+
+        simulation.runFor(ofSeconds(5));
         assertThat(cluster.getMinPermitCount()).isEqualTo(10);
     }
 
@@ -186,8 +214,8 @@ class MembershipProtocolTest {
 
         large.getSimulation().runFor(ofSeconds(1));
 
-        assertThat(coordinator.getWriteCount() - writeCount).isLessThanOrEqualTo(60 * 8);
-        assertThat(coordinator.getHeartbeatReadCount() - readCount).isLessThanOrEqualTo(60 * 8 * 3);
+        assertThat(coordinator.getWriteCount() - writeCount).isLessThanOrEqualTo(60 * 5);
+        assertThat(coordinator.getHeartbeatReadCount() - readCount).isLessThanOrEqualTo(60 * 5 * 3);
         PermitTable table = large.getNode(0).getProtocol().getAuthority().getTable();
         Collection<Long> shardCounts = IntStream.range(0, SendAuthority.SHARD_COUNT)
                 .boxed()
@@ -198,11 +226,16 @@ class MembershipProtocolTest {
                 .allSatisfy(count -> assertThat(count).isBetween(980L, 1200L));
     }
 
+    private static List<MembershipStatistics> listStatistics(SimulatedCluster measured) {
+        return measured.listRunningNodes().stream()
+                .map(node -> node.getProtocol().getStatistics())
+                .toList();
+    }
+
     private static Duration measureFailover(SimulatedCluster failing) {
         return failing.getSimulation().runUntil(() -> failing.getMinPermitCount() > 0);
     }
 
-    /** The simulated store has no watches, so a new view takes up to one renewal interval to reach a node. */
     private Duration measureTimeBelowHalfRate(Duration period) {
         Duration step = ofMillis(5);
         Duration total = Duration.ZERO;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,24 +33,51 @@ class RandomFaultTest {
         LongStream.range(0, 40)
                 .forEach(seed -> runFaults(
                         seed,
-                        number -> new FetchPolicy(
-                                POLICY.podPatterns(), List.of(), List.of(), List.of(), true, number % 20)));
+                        (cluster, index) -> injectFault(cluster, index, RandomFaultTest::createOriginShardPolicy)));
+    }
+
+    /** Each fault hits a node whose packets have just begun to be delayed. */
+    @Test
+    void keepsPodLimitAndRecoversWithDelayedPackets() {
+        LongStream.range(0, Long.getLong("ltq.seedCount", 40))
+                .parallel()
+                .forEach(seed -> runFaults(seed, (cluster, index) -> {
+                    Simulation simulation = cluster.getSimulation();
+                    cluster.getNode(index)
+                            .delayPackets(
+                                    simulation.drawDuration((int) SimulatedSender.ARRIVAL_BOUND.toMillis()),
+                                    simulation.drawDuration(5000));
+                    simulation.runFor(simulation.drawDuration(1000));
+                    injectFault(cluster, index, RandomFaultTest::createPatternPolicy);
+                    simulation.runFor(simulation.drawDuration(10_000));
+                }));
+    }
+
+    private static FetchPolicy createPatternPolicy(int number) {
+        return SimulatedCluster.createPolicy("p" + number);
+    }
+
+    private static FetchPolicy createOriginShardPolicy(int number) {
+        return new FetchPolicy(POLICY.podPatterns(), List.of(), List.of(), List.of(), true, number % 20);
     }
 
     private static void runFaults(long seed) {
-        runFaults(seed, number -> SimulatedCluster.createPolicy("p" + number));
+        runFaults(seed, (cluster, index) -> injectFault(cluster, index, RandomFaultTest::createPatternPolicy));
     }
 
-    private static void runFaults(long seed, IntFunction<FetchPolicy> policyByNumber) {
+    private static void runFaults(long seed, ObjIntConsumer<SimulatedCluster> faultInjector) {
         int nodeCount = 2 + (int) (seed % 5);
         MembershipConfig defaults = MembershipConfig.DEFAULT;
         SimulatedCluster cluster = new SimulatedCluster(
                 seed,
                 nodeCount,
-                new MembershipConfig(defaults.lease(), defaults.removalTimeout(), seed % 4 == 0 ? 3 : 0));
+                new MembershipConfig(
+                        defaults.lease(),
+                        defaults.removalTimeout(),
+                        seed % 4 == 0 ? 0 : defaults.standbyPermitCount()));
         Simulation simulation = cluster.getSimulation();
         for (int count = 0; count < FAULT_COUNT; count++) {
-            injectFault(cluster, simulation.getRandom().nextInt(nodeCount), policyByNumber);
+            faultInjector.accept(cluster, simulation.getRandom().nextInt(nodeCount));
             simulation.runFor(simulation.drawDuration(simulation.getRandom().nextBoolean() ? 300 : 5000));
         }
         cluster.getCoordinator().setMaxDelayMillis(3);

@@ -117,7 +117,7 @@ final class SimulatedCluster {
                         .allMatch(registration -> registration.state() == MemberState.ACTIVE)
                 && listRunningNodes().stream()
                         .allMatch(node -> coordinator.getView().findRegistration(node.getMember()) != null)
-                && getMinPermitCount() >= POD_PERMIT_COUNT - config.standbyPermitCount();
+                && getMinPermitCount() == POD_PERMIT_COUNT;
     }
 
     void runUntilSettled() {

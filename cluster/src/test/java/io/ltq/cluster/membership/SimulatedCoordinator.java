@@ -4,6 +4,7 @@ import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.fetch.FetchPolicy;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,8 @@ final class SimulatedCoordinator {
         heartbeats.clear();
     }
 
-    ClusterStore createClient(Executor clientThread, BooleanSupplier connected) {
-        return new Client(clientThread, connected);
+    ClusterStore createClient(Executor clientThread, Supplier<Duration> requestDelay, BooleanSupplier connected) {
+        return new Client(clientThread, requestDelay, connected);
     }
 
     private boolean isCurrent(ClusterView expected) {
@@ -59,10 +60,12 @@ final class SimulatedCoordinator {
 
     private final class Client implements ClusterStore {
         private final Executor clientThread;
+        private final Supplier<Duration> requestDelay;
         private final BooleanSupplier connected;
 
-        Client(Executor clientThread, BooleanSupplier connected) {
+        Client(Executor clientThread, Supplier<Duration> requestDelay, BooleanSupplier connected) {
             this.clientThread = clientThread;
+            this.requestDelay = requestDelay;
             this.connected = connected;
         }
 
@@ -110,16 +113,16 @@ final class SimulatedCoordinator {
 
         private <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
             CompletableFuture<T> response = new CompletableFuture<>();
-            transmitMessage(() -> {
+            transmitMessage(requestDelay.get(), () -> {
                 T result = operation.get();
-                transmitMessage(() -> clientThread.execute(() -> response.complete(result)));
+                transmitMessage(Duration.ZERO, () -> clientThread.execute(() -> response.complete(result)));
             });
             return response;
         }
 
-        private void transmitMessage(Runnable delivery) {
+        private void transmitMessage(Duration minDelay, Runnable delivery) {
             if (connected.getAsBoolean()) {
-                simulation.schedule(simulation.drawDuration(maxDelayMillis), delivery);
+                simulation.schedule(minDelay.plus(simulation.drawDuration(maxDelayMillis)), delivery);
             }
         }
     }

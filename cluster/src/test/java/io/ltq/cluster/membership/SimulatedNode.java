@@ -21,6 +21,7 @@ final class SimulatedNode implements TimeSource {
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private int pauseCount;
     private int disconnectCount;
+    private Duration packetDelay = Duration.ZERO;
     private boolean killed;
 
     SimulatedNode(SimulatedCluster cluster, JoinPlanner settings) {
@@ -30,9 +31,15 @@ final class SimulatedNode implements TimeSource {
         clockOffsetNanos = simulation.getRandom().nextBoolean()
                 ? simulation.getRandom().nextLong()
                 : Long.MAX_VALUE - simulation.drawDuration(60_000).toNanos();
-        ClusterStore store = cluster.getCoordinator().createClient(this::runTask, () -> disconnectCount == 0);
+        ClusterStore store =
+                cluster.getCoordinator().createClient(this::runTask, () -> packetDelay, () -> disconnectCount == 0);
         protocol = new MembershipProtocol(settings, store, this, view -> {});
-        sender = new SimulatedSender(simulation, protocol.getAuthority(), this, cluster::recordArrival);
+        sender = new SimulatedSender(
+                simulation,
+                protocol.getAuthority(),
+                settings.config().getMaxInTransitCount(),
+                this,
+                cluster::recordArrival);
         joined = protocol.joinCluster(() -> sender.awaitBarrier().thenRunAsync(() -> {}, this::runTask));
         repeatTask(settings.config().getRenewalInterval(), protocol::runTick);
         repeatTask(Duration.ofMillis(25), sender::sendRequests);
@@ -102,12 +109,23 @@ final class SimulatedNode implements TimeSource {
         simulation.schedule(duration, () -> disconnectCount--);
     }
 
+    /** Delays what this node sends to pods and coordinators. */
+    void delayPackets(Duration delay, Duration duration) {
+        setPacketDelay(delay);
+        simulation.schedule(duration, () -> setPacketDelay(Duration.ZERO));
+    }
+
     void runTask(Runnable task) {
         if (pauseCount > 0) {
             deferredTasks.add(task);
         } else if (!killed) {
             task.run();
         }
+    }
+
+    private void setPacketDelay(Duration delay) {
+        packetDelay = delay;
+        sender.setPacketDelay(delay);
     }
 
     private void repeatTask(Duration interval, Runnable task) {

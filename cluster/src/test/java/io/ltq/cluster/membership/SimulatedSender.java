@@ -5,29 +5,45 @@ import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 /**
  * The worst fetcher that keeps the contract of {@link SendAuthority}: it sends bursts of all its free permits, whether
- * or not it owns the pod, and its requests arrive at once or at the arrival bound.
+ * or not it owns the pod, and its requests arrive and are answered at once, or take up to the arrival bound.
  */
 final class SimulatedSender {
     static final int POD_COUNT = 24;
+    static final Duration ARRIVAL_BOUND = Duration.ofNanos(SendAuthority.ARRIVAL_BOUND_NANOS);
+
+    /** The requests to one pod that hold a permit. */
+    private static final class PermitUse {
+        int usedCount;
+        int inTransitCount;
+    }
 
     private final Simulation simulation;
     private final LeaseAuthority authority;
     private final TimeSource time;
     private final IntConsumer arrivalListener;
-    private int[] usedPermitCounts = new int[POD_COUNT];
+    private final int maxInTransitCount;
+    private final PermitUse[] useByPod = new PermitUse[POD_COUNT];
     private List<String> podPatterns = List.of();
     private final List<Runnable> suspendedActions = new ArrayList<>();
     private int suspensionCount;
+    private Duration packetDelay = Duration.ZERO;
 
-    SimulatedSender(Simulation simulation, LeaseAuthority authority, TimeSource time, IntConsumer arrivalListener) {
+    SimulatedSender(
+            Simulation simulation,
+            LeaseAuthority authority,
+            int maxInTransitCount,
+            TimeSource time,
+            IntConsumer arrivalListener) {
         this.simulation = simulation;
         this.authority = authority;
+        this.maxInTransitCount = maxInTransitCount;
         this.time = time;
         this.arrivalListener = arrivalListener;
     }
@@ -37,12 +53,16 @@ final class SimulatedSender {
         return Math.floorMod(pod + policy.podPatterns().hashCode() * POD_COUNT, shardCount);
     }
 
+    void setPacketDelay(Duration delay) {
+        packetDelay = delay;
+    }
+
     void sendRequests() {
         for (int pod = 0; pod < POD_COUNT && suspensionCount == 0; pod++) {
             // Some pods are saturated and others see occasional bursts.
             boolean hasDemand = simulation.getRandom().nextInt(1 + pod % 3 * 10) == 0;
             while (hasDemand && acquirePermit(pod)) {
-                writeRequest(pod, usedPermitCounts);
+                writeRequest(pod);
             }
         }
     }
@@ -52,7 +72,7 @@ final class SimulatedSender {
         for (int index = 0; index < POD_COUNT && suspensionCount == 0; index++) {
             int pod = index;
             if (acquirePermit(pod)) {
-                suspendedActions.add(() -> writeRequest(pod, usedPermitCounts));
+                suspendedActions.add(() -> writeRequest(pod));
             }
         }
         suspensionCount++;
@@ -79,19 +99,26 @@ final class SimulatedSender {
         FetchPolicy policy = authority.getTable().getView().policy().policy();
         if (!policy.podPatterns().equals(podPatterns)) {
             podPatterns = policy.podPatterns();
-            usedPermitCounts = new int[POD_COUNT];
+            Arrays.setAll(useByPod, index -> new PermitUse());
         }
-        if (usedPermitCounts[pod] >= authority.getPermitCount(getShard(pod, policy), time.getNanos())) {
+        PermitUse use = useByPod[pod];
+        if (use.usedCount >= authority.getPermitCount(getShard(pod, policy), time.getNanos())
+                || use.inTransitCount >= maxInTransitCount) {
             return false;
         }
-        usedPermitCounts[pod]++;
+        use.usedCount++;
+        use.inTransitCount++;
         return true;
     }
 
-    private void writeRequest(int pod, int[] permitCounts) {
+    private void writeRequest(int pod) {
+        PermitUse use = useByPod[pod];
         Duration transitTime =
-                Duration.ofNanos(simulation.getRandom().nextBoolean() ? 0 : SendAuthority.FORWARDING_BOUND_NANOS);
-        simulation.schedule(transitTime, () -> arrivalListener.accept(pod));
-        simulation.schedule(transitTime.plusSeconds(1), () -> permitCounts[pod]--);
+                simulation.getRandom().nextBoolean() || !packetDelay.isZero() ? packetDelay : ARRIVAL_BOUND;
+        simulation.schedule(transitTime, () -> {
+            arrivalListener.accept(pod);
+            use.inTransitCount--;
+        });
+        simulation.schedule(transitTime.plusSeconds(1), () -> use.usedCount--);
     }
 }

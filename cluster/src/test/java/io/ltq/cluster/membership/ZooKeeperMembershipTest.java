@@ -28,8 +28,6 @@ class ZooKeeperMembershipTest {
 
     private final List<ZooKeeperMembership> nodes = new ArrayList<>();
 
-    private MembershipConfig config = MembershipConfig.DEFAULT;
-
     @TempDir
     Path directory;
 
@@ -64,21 +62,6 @@ class ZooKeeperMembershipTest {
 
     @Test
     @Tag("slow")
-    void standbyOffersNoPermitsWhileTheOwnerRuns() throws Exception {
-        config = new MembershipConfig(config.lease(), config.removalTimeout(), 3);
-        try (Coordinator coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory, 0))) {
-            startNodes(new CoordinatorClients(coordinator.getConnectString(), null));
-
-            await().atMost(TIMEOUT)
-                    .during(Duration.ofSeconds(1))
-                    .untilAsserted(() -> assertThat(nodes)
-                            .map(node -> node.getPermitCount(0, System.nanoTime()))
-                            .containsExactlyInAnyOrder(7, 0, 0));
-        }
-    }
-
-    @Test
-    @Tag("slow")
     void leasesReturnAfterEachCoordinatorFailsAndAfterAllRestart() throws Exception {
         try (LocalEnsemble ensemble = new LocalEnsemble(directory, null)) {
             startNodes(ensemble.createClients());
@@ -104,7 +87,8 @@ class ZooKeeperMembershipTest {
         List<CompletableFuture<Void>> joins = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             Member member = new Member("node-" + index, 1, "127.0.0.1", index, 0, "unused");
-            ZooKeeperMembership node = new ZooKeeperMembership(member, POLICY, config, clients, TimeSource.SYSTEM);
+            ZooKeeperMembership node =
+                    new ZooKeeperMembership(member, POLICY, MembershipConfig.DEFAULT, clients, TimeSource.SYSTEM);
             nodes.add(node);
             joins.add(node.joinCluster(() -> CompletableFuture.completedFuture(null)));
         }

@@ -35,8 +35,8 @@ final class LoadShedder {
         this.scheduler = scheduler;
     }
 
-    /** Reviews a queue that waits for the pod, not for authority. */
-    void reviewQueue(Pod pod, FairQueue queue, long nowNanos) {
+    /** Skips the waiters that would time out like the pod's last requests. */
+    void skipIfUnavailable(Pod pod, FairQueue queue, long nowNanos) {
         if (nowNanos < pod.unavailableUntilNanos && scheduler.clock.getMonotonicNanos() - pod.evidenceExpiryNanos < 0) {
             for (PodRequest request : queue.listRequests()) {
                 skipWaiters(
@@ -45,6 +45,11 @@ final class LoadShedder {
                         UNAVAILABLE);
             }
         }
+    }
+
+    /** Reviews a queue that waits for the pod, not for authority. */
+    void reviewQueue(Pod pod, FairQueue queue, long nowNanos) {
+        skipIfUnavailable(pod, queue, nowNanos);
         if (nowNanos < pod.pausedUntilNanos) {
             FetchResult result = pod.pauseStatus == RetryPolicy.TOO_MANY_REQUESTS ? RATE_LIMITED : UNAVAILABLE;
             for (PodRequest request : queue.listRequests()) {

@@ -11,7 +11,8 @@ import io.ltq.fetch.SendAuthority;
  *
  * <p>Invariant: two requests that use the same permit arrive more than a second apart, whatever the network delays.
  * So no second holds more arrivals than there are permits. The caller passes the current permit count, which may
- * change between calls. Confined to the pod's event loop.
+ * change between calls. At most {@code maxInTransitCount} requests can still arrive at any time, on which the pod's next
+ * owner relies. Confined to the pod's event loop.
  */
 final class PermitLimiter {
     /** One second, plus a margin for a pod whose clock is slightly slow or counts whole milliseconds. */
@@ -20,14 +21,19 @@ final class PermitLimiter {
     /** When the permits of arrived requests become free, in no order. */
     private final long[] releaseTimes = new long[SendAuthority.POD_PERMIT_COUNT];
 
+    private final int maxInTransitCount;
     private int arrivedCount;
 
     private int reservedCount;
     private int inTransitCount;
 
+    PermitLimiter(int maxInTransitCount) {
+        this.maxInTransitCount = maxInTransitCount;
+    }
+
     /** Returns how many more permits can be reserved. */
     int getFreeCount(int permitCount, long nowNanos) {
-        return permitCount - reservedCount - getUsedCount(nowNanos);
+        return getUsableCount(permitCount, nowNanos) - reservedCount;
     }
 
     /** Reserves a permit that {@link #getFreeCount} reported. */
@@ -41,7 +47,7 @@ final class PermitLimiter {
 
     /** Uses a reserved permit, unless {@code permitCount} has fallen so far that the request must not be sent. */
     boolean tryUseReservation(int permitCount, long nowNanos) {
-        if (getUsedCount(nowNanos) >= permitCount) {
+        if (getUsableCount(permitCount, nowNanos) <= 0) {
             return false;
         }
         reservedCount--;
@@ -60,11 +66,14 @@ final class PermitLimiter {
         releaseTimes[arrivedCount++] = latestArrivalNanos + RELEASE_DELAY_NANOS;
     }
 
-    /** Returns the earliest time at which another permit can become free. */
+    /** Returns the earliest time at which another permit can become usable without a call of {@link #recordArrival}. */
     long getNextReleaseNanos(long nowNanos) {
         long earliestNanos = nowNanos + RELEASE_DELAY_NANOS;
         for (int index = 0; index < arrivedCount; index++) {
-            if (releaseTimes[index] > nowNanos) {
+            long arrivalNanos = releaseTimes[index] - RELEASE_DELAY_NANOS;
+            if (arrivalNanos > nowNanos) {
+                earliestNanos = Math.min(earliestNanos, arrivalNanos);
+            } else if (releaseTimes[index] > nowNanos) {
                 earliestNanos = Math.min(earliestNanos, releaseTimes[index]);
             }
         }
@@ -78,6 +87,15 @@ final class PermitLimiter {
 
     void prefetchState(Prefetcher prefetcher) {
         prefetcher.consumeValue((int) releaseTimes[0]);
+    }
+
+    private int getUsableCount(int permitCount, long nowNanos) {
+        int unusedCount = permitCount - getUsedCount(nowNanos);
+        int pendingArrivalCount = inTransitCount;
+        for (int index = 0; index < arrivedCount; index++) {
+            pendingArrivalCount += releaseTimes[index] - RELEASE_DELAY_NANOS > nowNanos ? 1 : 0;
+        }
+        return Math.min(unusedCount, maxInTransitCount - pendingArrivalCount);
     }
 
     private int getUsedCount(long nowNanos) {

@@ -19,7 +19,7 @@ final class Pod {
     private static final int TYPICAL_REQUEST_COUNT = 4;
 
     final String key;
-    final PermitLimiter limiter = new PermitLimiter();
+    final PermitLimiter limiter;
     /** The exchanges that were sent and have not ended. */
     final List<PodExchange> openExchanges = new ArrayList<>(TYPICAL_REQUEST_COUNT);
 
@@ -77,8 +77,9 @@ final class Pod {
     /** Whether it is a candidate for the hottest pods. */
     boolean hot;
 
-    Pod(String key) {
+    Pod(String key, int maxInTransitCount) {
         this.key = key;
+        limiter = new PermitLimiter(maxInTransitCount);
     }
 
     /** Returns whether dropping this state loses nothing that the limit or a waiter depends on. */

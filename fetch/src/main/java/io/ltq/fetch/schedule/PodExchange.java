@@ -132,6 +132,9 @@ final class PodExchange implements Exchange {
     public void onArrivalBounded(long delayNanos) {
         long latestArrivalNanos = scheduler.clock.updateTime() + delayNanos;
         pod.limiter.recordArrival(latestArrivalNanos);
+        if (pod.queue != null) {
+            scheduler.wheel.schedulePod(pod, latestArrivalNanos);
+        }
         if (undiscoveredArrival != null) {
             undiscoveredArrival.recordArrival(latestArrivalNanos);
         }

@@ -35,7 +35,7 @@ public final class PodScheduler {
     final RunningClock clock;
     final FetchCounters counters;
     final TimingWheel wheel = new TimingWheel();
-    final PodTable pods = new PodTable(wheel);
+    final PodTable pods;
     final ResponseInterpreter interpreter = new ResponseInterpreter();
     final RetryPolicy retries = new RetryPolicy(this);
     final StorageDiscovery discovery = new StorageDiscovery(this);
@@ -57,6 +57,7 @@ public final class PodScheduler {
         this.authority = authority;
         this.clock = clock;
         this.counters = counters;
+        pods = new PodTable(wheel, authority.getMaxInTransitCount());
         outcomes = new WaiterOutcomes(host, clock, counters);
         UrlHistory history = new UrlHistory(clock);
         coalescer = new RequestCoalescer(this, clock, cache, history);
@@ -185,11 +186,16 @@ public final class PodScheduler {
     private void serviceQueue(Pod pod, FairQueue queue) {
         long nowNanos = clock.getNanos();
         int permitCount = getPermitCount(pod.shard);
-        long nextSendNanos = sendQueuedRequests(pod, queue, permitCount);
+        // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
+        boolean awaitsResponse = pod.faultDelayed && StragglerMonitor.mayBecomeUnavailable(pod);
+        if (pod.faultDelayed && permitCount > 0) {
+            shedder.skipIfUnavailable(pod, queue, nowNanos);
+        }
+        long nextSendNanos = sendQueuedRequests(pod, queue, awaitsResponse ? 0 : permitCount);
         if (nowNanos >= pod.nextSheddingNanos) {
             pods.markHot(pod);
         }
-        boolean faultDelayed = permitCount < MIN_REGULAR_PERMIT_COUNT;
+        boolean faultDelayed = awaitsResponse || permitCount < MIN_REGULAR_PERMIT_COUNT;
         if (faultDelayed != pod.faultDelayed) {
             pod.faultDelayed = faultDelayed;
             queue.listRequests()

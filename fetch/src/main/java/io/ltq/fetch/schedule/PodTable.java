@@ -20,14 +20,16 @@ final class PodTable {
 
     private final Map<String, Pod> pods = new HashMap<>();
     private final TimingWheel wheel;
+    private final int maxInTransitCount;
     private final List<Pod> hotPods = new ArrayList<>();
     private long demandWindow;
     private int demandCount;
     private int previousDemandCount;
     private volatile List<PodLoad> hottestPods = List.of();
 
-    PodTable(TimingWheel wheel) {
+    PodTable(TimingWheel wheel, int maxInTransitCount) {
         this.wheel = wheel;
+        this.maxInTransitCount = maxInTransitCount;
     }
 
     boolean containsPod(String key) {
@@ -44,7 +46,7 @@ final class PodTable {
     Pod getOrCreatePod(String key, int shard) {
         Pod pod = pods.get(key);
         if (pod == null) {
-            pod = new Pod(key);
+            pod = new Pod(key, maxInTransitCount);
             pods.put(key, pod);
             wheel.schedulePod(pod);
         }

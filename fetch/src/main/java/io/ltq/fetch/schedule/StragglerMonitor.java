@@ -33,6 +33,13 @@ final class StragglerMonitor {
         hedgeDelayNanos = hedgeDelay.toNanos();
     }
 
+    /** Returns whether {@code pod} has never responded, and is marked unavailable if its open requests time out. */
+    static boolean mayBecomeUnavailable(Pod pod) {
+        return pod.lastResponseNanos == 0
+                && !pod.openExchanges.isEmpty()
+                && pod.openExchanges.size() + pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT;
+    }
+
     /** Makes the pod of {@code exchange} due by its next timeout or hedge. */
     void scheduleCheck(PodExchange exchange) {
         PodRequest request = exchange.request;

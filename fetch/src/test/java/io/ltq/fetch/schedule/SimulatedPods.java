@@ -89,11 +89,20 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
 
     SimulatedPods(long seed, Duration hedgeDelay) {
+        this(seed, hedgeDelay, SendAuthority.POD_PERMIT_COUNT);
+    }
+
+    SimulatedPods(long seed, Duration hedgeDelay, int maxInTransitCount) {
         random = new Random(seed);
         SendAuthority authority = new SendAuthority() {
             @Override
             public int getPermitCount(int shard, long nowNanos) {
                 return permitCount;
+            }
+
+            @Override
+            public int getMaxInTransitCount() {
+                return maxInTransitCount;
             }
 
             @Override

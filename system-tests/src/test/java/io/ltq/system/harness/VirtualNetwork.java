@@ -6,6 +6,7 @@ import io.ltq.cli.cluster.ClusterDescription;
 import io.ltq.cli.cluster.ClusterDescription.ProcessDescription;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.coordinator.Coordinator;
+import io.ltq.simulator.EngineSettings;
 import io.ltq.simulator.ProcessAssignment;
 import io.ltq.simulator.Simulator;
 import io.ltq.simulator.content.OriginLayout;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -28,19 +31,30 @@ import java.util.stream.Collectors;
  * bridge. Pods and clients use the bridge's address. Works only under {@link PrivateNamespaces}.
  */
 public final class VirtualNetwork implements AutoCloseable {
+    /** Departures from the default network. */
+    public enum Option {
+        /** Each node is connected through a {@link DelayRelay}. */
+        DELAY_RELAYS,
+        /** Nodes fetch over HTTP/1.1. */
+        HTTP1_PODS
+    }
+
     /** Reserved for documentation by RFC 5737. */
     private static final String SUBNET_PREFIX = "192.0.2.";
 
-    private static final String BRIDGE_ADDRESS = SUBNET_PREFIX + 1;
+    public static final String BRIDGE_ADDRESS = SUBNET_PREFIX + 1;
     private static final List<String> ENSEMBLE =
             List.of(SUBNET_PREFIX + "10:2181", SUBNET_PREFIX + "11:2181", SUBNET_PREFIX + "12:2181");
 
     private final Path directory;
+    private final List<Option> options;
+    private final Map<ClusterProcess, DelayRelay> relays = new HashMap<>();
     private final Deployment deployment;
 
-    public VirtualNetwork(Path directory, int nodeCount, WorldSettings world) throws IOException {
+    public VirtualNetwork(Path directory, int nodeCount, WorldSettings world, Option... options) throws IOException {
         PrivateNamespaces.requirePrivateNetwork();
         this.directory = directory;
+        this.options = List.of(options);
         runScript(
                 "mount -t tmpfs tmpfs /run; ip link set lo up; ip link add bridge0 address 02:00:00:00:00:01 up type bridge; ip address add "
                         + BRIDGE_ADDRESS + "/24 dev bridge0");
@@ -73,6 +87,10 @@ public final class VirtualNetwork implements AutoCloseable {
         return new ClusterCertificates(directory.resolve("certificates"));
     }
 
+    public DelayRelay getRelay(ClusterProcess node) {
+        return relays.get(node);
+    }
+
     /** Drops the packets from {@code senders} as they arrive at {@code receivers}, so that no sender gets an error. */
     public void dropPackets(List<ClusterProcess> senders, List<ClusterProcess> receivers) throws IOException {
         String addresses =
@@ -97,6 +115,9 @@ public final class VirtualNetwork implements AutoCloseable {
     @Override
     public void close() throws IOException {
         deployment.close();
+        for (DelayRelay relay : relays.values()) {
+            relay.close();
+        }
     }
 
     private List<ProcessDescription> describeCoordinators() throws IOException {
@@ -115,6 +136,7 @@ public final class VirtualNetwork implements AutoCloseable {
     private List<ProcessDescription> describeNodes(int nodeCount, Simulator simulator) throws IOException {
         Path tokenFile = Files.writeString(
                 directory.resolve("operator-token"), UUID.randomUUID().toString());
+        EngineSettings settings = simulator.getEngineSettings();
         List<ProcessDescription> nodes = new ArrayList<>();
         for (int index = 0; index < nodeCount; index++) {
             String id = "node-" + index;
@@ -125,7 +147,7 @@ public final class VirtualNetwork implements AutoCloseable {
                     "--bind=" + address,
                     "--coordinators=" + String.join(",", ENSEMBLE),
                     "--operator-token-file=" + tokenFile));
-            arguments.addAll(simulator.getEngineSettings().toArguments());
+            arguments.addAll((options.contains(Option.HTTP1_PODS) ? settings.withoutHttp2() : settings).toArguments());
             nodes.add(describeProcess(id, "http://" + address + ":8080", arguments));
         }
         return nodes;
@@ -141,10 +163,17 @@ public final class VirtualNetwork implements AutoCloseable {
         return TestCluster.describeProcess(directory, id, url, command);
     }
 
-    private static void startHost(ClusterProcess process) throws IOException {
+    private void startHost(ClusterProcess process) throws IOException {
+        if (options.contains(Option.DELAY_RELAYS)
+                && deployment.cluster().getNodes().contains(process)) {
+            relays.put(process, new DelayRelay("eth0", process.getId()));
+        } else {
+            runScript("ip link add " + process.getId() + " type veth peer name eth0");
+        }
         runScript("""
                 ip netns add %1$s
-                ip link add %1$s master bridge0 up type veth peer name eth0 netns %1$s
+                ip link set %1$s master bridge0 up
+                ip link set eth0 netns %1$s
                 ip -n %1$s address add %2$s/24 dev eth0
                 ip -n %1$s link set eth0 up
                 ip -n %1$s link set lo up

@@ -60,6 +60,12 @@ public record ClusterView(
                 .orElse(null);
     }
 
+    /** Returns whether no member is left to which shards could be handed over. */
+    public boolean areAllMembersDraining() {
+        return listRegistrations().stream()
+                .allMatch(member -> member.state() == member.state().getDrainingState());
+    }
+
     public ClusterView withNextVersion() {
         return new ClusterView(clusterId, version + 1, policy, replacedPolicies, layout, retiredLayouts);
     }
@@ -68,8 +74,8 @@ public record ClusterView(
      * Adds {@code member}, which must have bound its peer port and have no request in progress. That proves that every
      * earlier registration at its address has stopped.
      */
-    public ClusterView withMember(Member member, MemberState state, long leaseNanos, int standbyPermitCount) {
-        Registration added = new Registration(layout.version() + 1, member, state, leaseNanos, standbyPermitCount);
+    public ClusterView withMember(Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
+        Registration added = new Registration(layout.version() + 1, member, state, leaseNanos, maxInTransitCount);
         Stream<Registration> others = listRegistrations().stream().filter(other -> !other.hasAddressOf(member));
         return withRegistrations(Stream.concat(others, Stream.of(added)).toList())
                 .withSenders((retired, registration, sender) ->
@@ -107,7 +113,9 @@ public record ClusterView(
     public ClusterView withAcknowledgements(Map<Integer, Heartbeat> heartbeats) {
         return withSenders((retired, registration, sender) -> {
             Heartbeat heartbeat = heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL);
-            return heartbeat.acknowledgedLayoutVersion() > retired.version() ? sender.withStopped() : sender;
+            return heartbeat.acknowledgedLayoutVersion() > retired.version()
+                    ? sender.withLeaseLimit(0).withStopped()
+                    : sender;
         });
     }
 

@@ -41,13 +41,6 @@ final class OwnerSelector {
                         : findHighestScore(shard, index -> true));
     }
 
-    /** Returns the successor of {@code owner}, or null. For an origin shard it is only the likeliest successor. */
-    @Nullable
-    Registration findStandby(int shard, Registration owner) {
-        return getCandidate(
-                findHighestScore(shard, index -> candidates.get(index).id() != owner.id()));
-    }
-
     private @Nullable Registration getCandidate(int index) {
         return index == NO_CANDIDATE ? null : candidates.get(index);
     }

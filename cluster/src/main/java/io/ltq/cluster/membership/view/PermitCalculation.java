@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Computes how many permits one member may use for one shard at one time. Single use.
  *
  * <p>Under a layout, the member may use what the others leave: for each of them, its allocation under that layout or
- * under an earlier one that is not yet released, whichever is larger. It keeps these permits for as long as every later
- * layout allocates it as many. Of the members whose requests reach a pod within one second, the one that acquired its
- * permits under the newest layout has therefore accounted for all the others.
+ * the unreleased part of one under an earlier layout, whichever is larger. It keeps these permits for as long as every
+ * later layout allocates it as many. Of the members whose requests reach a pod within one second, the one that acquired
+ * its permits under the newest layout has therefore accounted for all the others.
  */
 final class PermitCalculation {
     /** Bounds the permits held back for possibly paused owners, so that a series of crashes cannot starve a pod. */
@@ -72,7 +72,11 @@ final class PermitCalculation {
         for (Registration holder : allocation.listHolders()) {
             int permitCount = allocation.getPermitCount(holder.id());
             use.merge(holder.id(), permitCount, Math::max);
-            addRetiredUse(holder.id(), permitCount, releaseTimes.findRelease(allocator.getLayout(), holder));
+            addRetiredUse(
+                    holder.id(),
+                    permitCount,
+                    Math.min(permitCount, holder.maxInTransitCount()),
+                    releaseTimes.findRelease(allocator.getLayout(), holder));
         }
         return Math.min(allocation.getPermitCount(selfId), Math.max(retainedCount, countFreePermits(use)));
     }
@@ -85,21 +89,31 @@ final class PermitCalculation {
     private boolean visitLayoutWithOtherPatterns(Layout layout) {
         boolean unreleased = false;
         for (Registration holder : layout.registrations()) {
-            unreleased |= addRetiredUse(-holder.id(), POD_PERMIT_COUNT, releaseTimes.findRelease(layout, holder));
+            unreleased |= addRetiredUse(
+                    -holder.id(), POD_PERMIT_COUNT, POD_PERMIT_COUNT, releaseTimes.findRelease(layout, holder));
         }
         return unreleased;
     }
 
     /** Returns whether the permits of the registration {@code id} are still to be released. */
-    private boolean addRetiredUse(int id, int permitCount, @Nullable Release release) {
+    private boolean addRetiredUse(int id, int permitCount, int inTransitCount, @Nullable Release release) {
         if (release == null || release.isComplete(nowNanos)) {
             return false;
         }
-        boolean unreleased = nowNanos - release.permitsNanos() < 0;
-        validForNanos =
-                Math.min(validForNanos, (unreleased ? release.permitsNanos() : release.holdbackNanos()) - nowNanos);
-        retiredUse.merge(id, unreleased ? permitCount : HOLDBACK_ONLY, Math::max);
-        return unreleased;
+        if (nowNanos - release.arrivedNanos() < 0) {
+            recordRetiredUse(id, permitCount, release.arrivedNanos());
+        } else if (nowNanos - release.inTransitNanos() < 0) {
+            recordRetiredUse(id, inTransitCount, release.inTransitNanos());
+        } else {
+            recordRetiredUse(id, HOLDBACK_ONLY, release.holdbackNanos());
+            return false;
+        }
+        return true;
+    }
+
+    private void recordRetiredUse(int id, int permitCount, long untilNanos) {
+        validForNanos = Math.min(validForNanos, untilNanos - nowNanos);
+        retiredUse.merge(id, permitCount, Math::max);
     }
 
     private int countFreePermits(Map<Integer, Integer> use) {

@@ -1,20 +1,26 @@
 package io.ltq.cluster.membership.view;
 
 import io.ltq.cluster.Member;
+import io.ltq.fetch.SendAuthority;
 
 /**
  * One uninterrupted period of membership. It carries the member's own settings, so that nodes need not agree on them.
  *
  * @param id unique in the cluster; a process that rejoins gets a new one
- * @param standbyPermitCount the permits of each of its pods that this member reserves for its successor
+ * @param maxInTransitCount the member's {@link SendAuthority#getMaxInTransitCount}
  */
-public record Registration(int id, Member member, MemberState state, long leaseNanos, int standbyPermitCount) {
+public record Registration(int id, Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
+    public Registration {
+        // A view stored by version 0.1.0 lacks the count.
+        maxInTransitCount = maxInTransitCount == 0 ? SendAuthority.POD_PERMIT_COUNT : maxInTransitCount;
+    }
+
     /** Returns whether {@code other} listens on this member's peer port, which two running processes cannot do. */
     public boolean hasAddressOf(Member other) {
         return member.host().equals(other.host()) && member.peerPort() == other.peerPort();
     }
 
     Registration withState(MemberState newState) {
-        return new Registration(id, member, newState, leaseNanos, standbyPermitCount);
+        return new Registration(id, member, newState, leaseNanos, maxInTransitCount);
     }
 }

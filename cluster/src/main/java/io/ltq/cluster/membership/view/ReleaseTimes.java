@@ -12,32 +12,39 @@ import org.jspecify.annotations.Nullable;
  * durations only; each is counted from the moment this node first saw it, which can only be too late. Immutable.
  */
 final class ReleaseTimes {
-    /** A request arrives within the arrival bound of its write, and then counts at its pod for a second. */
-    private static final long REQUEST_LIFETIME_NANOS =
-            SendAuthority.FORWARDING_BOUND_NANOS + Duration.ofSeconds(1).toNanos();
+    /** For how long an arrival counts at its pod: a second, plus a margin for clock drift and timestamp resolution. */
+    private static final long WINDOW_NANOS = Duration.ofMillis(1015).toNanos();
+
+    /** For how long after its write a request may count at its pod. */
+    private static final long REQUEST_LIFETIME_NANOS = SendAuthority.ARRIVAL_BOUND_NANOS + WINDOW_NANOS;
 
     /**
-     * The release of one member's permits under one layout.
+     * The release of one member's permits under one layout, in three stages.
      *
-     * @param permitsNanos when the requests written under its lease have stopped counting
+     * @param arrivedNanos when the requests that had arrived by the end of its lease have stopped counting
+     * @param inTransitNanos when the requests that were then in transit have stopped counting
      * @param holdbackNanos when the one request per pod that a pause may have delayed has stopped counting
      */
-    record Release(long permitsNanos, long holdbackNanos) {
+    record Release(long arrivedNanos, long inTransitNanos, long holdbackNanos) {
         static Release of(Sender sender, long nowNanos) {
+            long leaseEndNanos = nowNanos + sender.remainingLeaseNanos();
             long holdbackDurationNanos =
                     sender.stopped() ? REQUEST_LIFETIME_NANOS : PermitTable.MAX_HOLDBACK_DURATION.toNanos();
             return new Release(
-                    nowNanos + sender.remainingLeaseNanos() + REQUEST_LIFETIME_NANOS, nowNanos + holdbackDurationNanos);
+                    leaseEndNanos + WINDOW_NANOS,
+                    leaseEndNanos + REQUEST_LIFETIME_NANOS,
+                    nowNanos + holdbackDurationNanos);
         }
 
         boolean isComplete(long nowNanos) {
-            return nowNanos - permitsNanos >= 0 && nowNanos - holdbackNanos >= 0;
+            return nowNanos - inTransitNanos >= 0 && nowNanos - holdbackNanos >= 0;
         }
 
         Release withEarlierTimes(Release other) {
             return new Release(
-                    permitsNanos + Math.min(0, other.permitsNanos - permitsNanos),
-                    holdbackNanos + Math.min(0, other.holdbackNanos - holdbackNanos));
+                    selectEarlier(arrivedNanos, other.arrivedNanos),
+                    selectEarlier(inTransitNanos, other.inTransitNanos),
+                    selectEarlier(holdbackNanos, other.holdbackNanos));
         }
     }
 
@@ -48,8 +55,13 @@ final class ReleaseTimes {
 
     /** {@code previous} is null for the first view of a cluster that this node sees. */
     ReleaseTimes(ClusterView view, @Nullable ReleaseTimes previous, long leaseNanos, long nowNanos) {
-        initialReleaseNanos =
-                previous == null ? nowNanos + leaseNanos + REQUEST_LIFETIME_NANOS : previous.initialReleaseNanos;
+        // A member becomes active only after some node has waited out the lost history.
+        boolean hasActiveMember =
+                view.listRegistrations().stream().anyMatch(member -> member.state() == MemberState.ACTIVE);
+        long historyReleaseNanos = hasActiveMember ? nowNanos : nowNanos + leaseNanos + REQUEST_LIFETIME_NANOS;
+        initialReleaseNanos = previous == null
+                ? historyReleaseNanos
+                : selectEarlier(historyReleaseNanos, previous.initialReleaseNanos);
         for (RetiredLayout retired : view.retiredLayouts()) {
             retired.senders()
                     .forEach((id, sender) ->
@@ -74,6 +86,10 @@ final class ReleaseTimes {
 
     boolean arePermitsReleased(long nowNanos) {
         return nowNanos - initialReleaseNanos >= 0
-                && releases.values().stream().allMatch(release -> nowNanos - release.permitsNanos() >= 0);
+                && releases.values().stream().allMatch(release -> nowNanos - release.inTransitNanos() >= 0);
+    }
+
+    private static long selectEarlier(long firstNanos, long secondNanos) {
+        return firstNanos - secondNanos < 0 ? firstNanos : secondNanos;
     }
 }

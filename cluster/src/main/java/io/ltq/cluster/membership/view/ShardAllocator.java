@@ -7,17 +7,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Allocates each shard's permits under one layout. Immutable. */
 final class ShardAllocator {
-    /** Requests go to {@code owner}; {@code successor} is allocated some of the permits in advance. */
-    record Allocation(Registration owner, Registration successor, int successorPermitCount) {
+    /** Requests go to {@code owner}; during a handover, {@code futureOwner} is allocated half the permits. */
+    record Allocation(Registration owner, Registration futureOwner) {
         List<Registration> listHolders() {
-            return successorPermitCount == 0 ? List.of(owner) : List.of(owner, successor);
+            return owner.id() == futureOwner.id() ? List.of(owner) : List.of(owner, futureOwner);
         }
 
         int getPermitCount(int registrationId) {
-            if (registrationId == owner.id()) {
-                return POD_PERMIT_COUNT - successorPermitCount;
+            if (registrationId != owner.id() && registrationId != futureOwner.id()) {
+                return 0;
             }
-            return registrationId == successor.id() ? successorPermitCount : 0;
+            return owner.id() == futureOwner.id() ? POD_PERMIT_COUNT : POD_PERMIT_COUNT / 2;
         }
     }
 
@@ -42,16 +42,7 @@ final class ShardAllocator {
     Allocation allocateShard(int shard) {
         Registration owner = presentOwners.findOwner(shard);
         Registration futureOwner = futureOwners.findOwner(shard);
-        if (owner == null || futureOwner == null) {
-            return null;
-        }
-        if (futureOwner.id() != owner.id()) {
-            return new Allocation(owner, futureOwner, POD_PERMIT_COUNT / 2);
-        }
-        Registration standby = owner.standbyPermitCount() == 0 ? null : presentOwners.findStandby(shard, owner);
-        return standby == null
-                ? new Allocation(owner, owner, 0)
-                : new Allocation(owner, standby, owner.standbyPermitCount());
+        return owner == null || futureOwner == null ? null : new Allocation(owner, futureOwner);
     }
 
     private List<Registration> selectOwners(MemberState transitionalState, List<Registration> fallback) {

@@ -1,0 +1,41 @@
+package io.ltq.system.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Two connected network devices with an adjustable one-way delay, provided by {@code delay_relay.py}. */
+public final class DelayRelay implements AutoCloseable {
+    private static final String SCRIPT_PATH = "system-tests/src/test/resources/delay_relay.py";
+
+    private final Process process;
+
+    /** Creates the devices in this JVM's network namespace. Only what {@code senderDevice} transmits is delayed. */
+    DelayRelay(String senderDevice, String receiverDevice) throws IOException {
+        String script = Path.of(System.getProperty("ltq.home"), SCRIPT_PATH).toString();
+        process = new ProcessBuilder("python3", script, senderDevice, receiverDevice)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        if (process.inputReader(UTF_8).readLine() == null) {
+            throw new IOException(script + " could not create " + senderDevice + " and " + receiverDevice);
+        }
+    }
+
+    public void setDelay(Duration delay) throws IOException {
+        setDelay(delay, "");
+    }
+
+    /** Delays the packets to {@code destinationAddress}, and no others. */
+    public void setDelay(Duration delay, String destinationAddress) throws IOException {
+        process.outputWriter(UTF_8)
+                .append(delay.toMillis() + " " + destinationAddress + "\n")
+                .flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        process.getOutputStream().close();
+    }
+}
