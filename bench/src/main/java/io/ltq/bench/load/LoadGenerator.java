@@ -42,6 +42,9 @@ public final class LoadGenerator {
     /** A query still open this long after the last arrival is interrupted, and so recorded without an end. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
+    /** A user has a token before the arrival, so signing it and starting a thread begin this long before. */
+    private static final long PREPARATION_MILLIS = 50;
+
     private final World world;
     private final LtqClient client;
     private final LoadPlan plan;
@@ -113,7 +116,7 @@ public final class LoadGenerator {
                         : workload.sampleQuery(plan.shape(), random.split(), epochMillis);
                 boolean isSampled =
                         random.nextDouble() < plan.getSampleProbability() && measuredRange.contains(epochMillis);
-                TimeUnit.MILLISECONDS.sleep(epochMillis - System.currentTimeMillis());
+                TimeUnit.MILLISECONDS.sleep(epochMillis - PREPARATION_MILLIS - System.currentTimeMillis());
                 queries.add(CompletableFuture.runAsync(
                         () -> writer.writeQueryRecord(runQuery(query, epochMillis, isSampled)), threads));
             }
@@ -130,6 +133,11 @@ public final class LoadGenerator {
         QueryRequest request = QueryRequest.newBuilder(query.sparql())
                 .setPodCredential(session.podCredential())
                 .build();
+        try {
+            TimeUnit.MILLISECONDS.sleep(epochMillis - System.currentTimeMillis());
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
         return QueryRecorder.recordQuery(
                 client.withTokenSupplier(session::token),
                 new QueryRecord.Submission(query.viewer(), query.shape(), epochMillis, request),
