@@ -13,6 +13,7 @@ import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.AdmissionTargets;
+import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.OverloadCompensator;
 import io.ltq.server.auth.Authenticator;
@@ -47,7 +48,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One member of a cluster: creates its parts, connects them, and stops them in order.
  *
- * <p>Queries, pod connections and peer connections share one event loop per core. The API, token verification, query
+ * <p>Queries run on other event loops than the connections to pods and peers; see journal/thread-layout.md.
+ * The API, token verification, query
  * compilation and the parsing of large documents have their own threads, so that none of them waits for another.
  */
 final class Node implements AutoCloseable {
@@ -77,17 +79,15 @@ final class Node implements AutoCloseable {
         this.resources = resources;
         NodeOptions options = config.options();
         TimeSource time = TimeSource.SYSTEM;
-        EventLoopGroup group =
-                Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
-        resources.<AutoCloseable>addResource(
-                () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+        EventLoopGroup networkLoops = createEventLoops("ltq-network");
+        EventLoopGroup queryLoops = createEventLoops("ltq-query");
 
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
         membership = resources.addResource(new ZooKeeperMembership(
                 config.self(), options.fetch.toPolicy(), options.cluster.toMembershipConfig(), coordinators, time));
         podFetcher = resources.addResource(
-                new PodFetcher(options.fetch.toConfig(), membership::getPolicy, membership, group, time));
+                new PodFetcher(options.fetch.toConfig(), membership::getPolicy, membership, networkLoops, time));
 
         PeerConfig peerConfig = new PeerConfig(
                 config.api().bindAddress(),
@@ -95,7 +95,7 @@ final class Node implements AutoCloseable {
                 config.api().certificates(),
                 options.cluster.getMaxFlushInterval());
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
-                peerConfig, membership, podFetcher::openSession, () -> loadSource.get(), group, time));
+                peerConfig, membership, podFetcher::openSession, () -> loadSource.get(), networkLoops, time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
         engine = new QueryEngine(
                 EngineConfig.DEFAULT,
@@ -112,7 +112,8 @@ final class Node implements AutoCloseable {
         awaitConnection(curator);
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
         readiness = new Readiness(membership, logStore::isReady);
-        admission = resources.addResource(createAdmission(group, config.admission(), engine, fetcher));
+        admission = resources.addResource(createAdmission(
+                new EventLoops(listLoops(queryLoops), listLoops(networkLoops)), config.admission(), engine, fetcher));
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,
@@ -201,6 +202,19 @@ final class Node implements AutoCloseable {
                 .andThen(new StaticResources()::addRoutes));
     }
 
+    /** Creates one event loop for every two cores. */
+    private EventLoopGroup createEventLoops(String threadName) {
+        int loopCount = (Runtime.getRuntime().availableProcessors() + 1) / 2;
+        EventLoopGroup group = Transports.createEventLoopGroup(loopCount, threadName);
+        resources.<AutoCloseable>addResource(
+                () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+        return group;
+    }
+
+    private static List<EventExecutor> listLoops(EventLoopGroup group) {
+        return StreamSupport.stream(group.spliterator(), false).toList();
+    }
+
     private ScheduledExecutorService selectEventLoop() {
         return admission.selectEventLoop();
     }
@@ -220,9 +234,8 @@ final class Node implements AutoCloseable {
     }
 
     private static AdmissionController createAdmission(
-            EventLoopGroup group, AdmissionTargets targets, QueryEngine engine, ClusterFetcher fetcher) {
-        List<EventExecutor> eventLoops =
-                StreamSupport.stream(group.spliterator(), false).toList();
+            EventLoops eventLoops, AdmissionTargets targets, QueryEngine engine, ClusterFetcher fetcher) {
+
         return new AdmissionController(
                 eventLoops,
                 targets,

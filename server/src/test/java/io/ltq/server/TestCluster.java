@@ -9,6 +9,7 @@ import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.AdmissionTargets;
+import io.ltq.server.admission.EventLoops;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
@@ -60,7 +61,7 @@ final class TestCluster implements AutoCloseable {
         ScheduledExecutorService idleLoop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(idleLoop::shutdownNow);
         AdmissionController admission = resources.addResource(new AdmissionController(
-                List.of(idleLoop),
+                new EventLoops(List.of(idleLoop), List.of()),
                 AdmissionTargets.DEFAULT,
                 () -> membersWithoutMemory.contains(self) ? 1 : 0,
                 () -> peerLoads));

@@ -76,11 +76,10 @@ public final class AdmissionController implements AutoCloseable {
     /**
      * Starts sampling.
      *
-     * @param eventLoops the loops that run queries and fetches
      * @param memoryUtilization the used share of the memory for running queries
      */
     public AdmissionController(
-            List<? extends ScheduledExecutorService> eventLoops,
+            EventLoops eventLoops,
             AdmissionTargets targets,
             DoubleSupplier memoryUtilization,
             Supplier<Map<Member, PeerLoad>> peerLoads) {

@@ -5,8 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
-/** Measures how long tasks wait for each event loop, and assigns new queries to the loop with the most room. Thread-safe. */
+/** Measures how long tasks wait for each event loop, and assigns new queries to the query loop with the most room. Thread-safe. */
 final class EventLoopBalancer {
     /** A query does most of its work within about this time of its start, before the lag can show it. */
     private static final double AVERAGING_SECONDS = 1;
@@ -35,17 +36,21 @@ final class EventLoopBalancer {
         }
     }
 
+    private final List<Loop> queryLoops;
     private final List<Loop> loops;
     private final LongSupplier nanoClock;
     private int probedIndex;
 
-    EventLoopBalancer(List<? extends ScheduledExecutorService> eventLoops, LongSupplier nanoClock) {
-        loops = eventLoops.stream().map(Loop::new).toList();
+    EventLoopBalancer(EventLoops eventLoops, LongSupplier nanoClock) {
+        queryLoops = eventLoops.queryLoops().stream().map(Loop::new).toList();
+        loops = Stream.concat(
+                        queryLoops.stream(), eventLoops.networkLoops().stream().map(Loop::new))
+                .toList();
         this.nanoClock = nanoClock;
     }
 
     synchronized ScheduledExecutorService selectEventLoop() {
-        Loop selected = Collections.min(loops, Comparator.comparingDouble(Loop::computeCost));
+        Loop selected = Collections.min(queryLoops, Comparator.comparingDouble(Loop::computeCost));
         selected.recentQueryCount++;
         return selected.executor;
     }

@@ -34,7 +34,7 @@ class EventLoopBalancerTest {
     private final List<ManualLoop> loops =
             Stream.generate(ManualLoop::new).limit(4).toList();
     private long nowNanos;
-    private final EventLoopBalancer balancer = new EventLoopBalancer(loops, () -> nowNanos);
+    private final EventLoopBalancer balancer = new EventLoopBalancer(new EventLoops(loops, List.of()), () -> nowNanos);
 
     @Test
     void startsSimultaneousQueriesOnDifferentLoops() {
