@@ -2,6 +2,7 @@ package io.ltq.fetch;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
@@ -32,22 +33,13 @@ final class PodSession implements FetchSession {
     }
 
     @Override
-    public void requestDocument(int requestId, String iri) {
-        addWaiter(requestId, iri, false);
-    }
-
-    @Override
-    public void requestUrgentDocument(int requestId, String iri) {
-        addWaiter(requestId, iri, true);
-    }
-
-    private void addWaiter(int requestId, String iri, boolean urgent) {
+    public void requestDocument(int requestId, String iri, FetchPriority priority) {
         DocumentUrl url = DocumentUrl.parse(iri);
         if (url == null) {
             listener.onResult(requestId, MALFORMED_URL);
             return;
         }
-        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), urgent);
+        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), priority);
         waiter.setRequestedIri(iri);
         int loopIndex = router.getHomeIndex(waiter);
         List<Waiter> batch = batches.get(loopIndex);

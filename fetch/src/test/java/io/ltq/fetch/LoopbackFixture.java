@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
@@ -120,11 +121,7 @@ abstract class LoopbackFixture {
                 .openSession(
                         context, (requestId, result) -> results.get(requestId).complete(result));
         for (int index = 0; index < urls.size(); index++) {
-            if (index == 0) {
-                session.requestUrgentDocument(index, urls.get(index));
-            } else {
-                session.requestDocument(index, urls.get(index));
-            }
+            session.requestDocument(index, urls.get(index), index == 0 ? FetchPriority.URGENT : FetchPriority.NORMAL);
         }
         session.flushRequests();
         return results;

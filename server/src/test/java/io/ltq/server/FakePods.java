@@ -4,6 +4,7 @@ import io.ltq.api.Access;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +36,7 @@ final class FakePods implements DocumentFetcher {
         contexts.add(context);
         return new FetchSession() {
             @Override
-            public void requestDocument(int requestId, String url) {
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
                 String name = url.substring(ORIGIN.length());
                 (name.equals("held") ? heldDocumentReleased : CompletableFuture.completedFuture(null))
                         .thenRun(() -> listener.onResult(requestId, createResult(name)));

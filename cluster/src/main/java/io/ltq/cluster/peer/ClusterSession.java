@@ -2,6 +2,7 @@ package io.ltq.cluster.peer;
 
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
-    /** The first requests are the sequential hops from the seed, on which the time to the first row depends. */
-    private static final int URGENT_REQUEST_COUNT = 32;
-
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
     private final long id = NEXT_ID.getAndIncrement();
@@ -47,9 +45,9 @@ final class ClusterSession implements FetchSession {
     }
 
     @Override
-    public void requestDocument(int requestId, String url) {
+    public void requestDocument(int requestId, String url, FetchPriority priority) {
         int slot = openRequests.allocateSlot();
-        router.routeRequest(new OpenRequest(this, requestId, url, slot < URGENT_REQUEST_COUNT, slot));
+        router.routeRequest(new OpenRequest(this, requestId, url, priority, slot));
     }
 
     /** Requests to other nodes need no flush: their connections batch them across queries. */
@@ -112,7 +110,7 @@ final class ClusterSession implements FetchSession {
     synchronized void requestLocally(OpenRequest request) {
         if (!closed) {
             openRequests.addRequest(request, null, 0);
-            LocalFetcher.requestDocument(localSession, request.slot, request.url, request.urgent);
+            localSession.requestDocument(request.slot, request.url, request.priority);
         }
     }
 

@@ -6,6 +6,7 @@ import io.ltq.api.Reason;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Absent;
 import io.ltq.engine.spi.FetchResult.Denied;
@@ -36,19 +37,35 @@ final class FetchCodec {
     private static final byte PROJECTED = 6;
     private static final int ALL_PREDICATES = -1;
 
+    // The flags of a request number. Its slot lies between them, and an owner that ignores one still echoes it.
+    private static final int URGENT_FLAG = 1;
+    private static final int NEAR_SEED_FLAG = 1 << 29;
+    private static final int BACKGROUND_FLAG = 1 << 30;
+
     private String contentType = "";
 
-    /** Returns the number that identifies a request on one connection; its lowest bit asks for an immediate reply. */
-    static int toRequestNumber(int slot, boolean urgent) {
-        return (slot << 1) | (urgent ? 1 : 0);
+    /** Returns the number that identifies a request of a session and carries its priority. */
+    static int toRequestNumber(int slot, FetchPriority priority) {
+        return (slot << 1)
+                | switch (priority) {
+                    case URGENT -> URGENT_FLAG;
+                    case NEAR_SEED -> NEAR_SEED_FLAG;
+                    case NORMAL -> 0;
+                    case BACKGROUND -> BACKGROUND_FLAG;
+                };
     }
 
     static int toSlot(int requestNumber) {
-        return requestNumber >>> 1;
+        return (requestNumber & (NEAR_SEED_FLAG - 1)) >>> 1;
     }
 
-    static boolean isUrgent(int requestNumber) {
-        return (requestNumber & 1) != 0;
+    static FetchPriority toPriority(int requestNumber) {
+        return switch (requestNumber & (URGENT_FLAG | NEAR_SEED_FLAG | BACKGROUND_FLAG)) {
+            case URGENT_FLAG -> FetchPriority.URGENT;
+            case NEAR_SEED_FLAG -> FetchPriority.NEAR_SEED;
+            case BACKGROUND_FLAG -> FetchPriority.BACKGROUND;
+            default -> FetchPriority.NORMAL;
+        };
     }
 
     static void writePredicates(ByteBuf output, @Nullable PredicateSet predicates) {

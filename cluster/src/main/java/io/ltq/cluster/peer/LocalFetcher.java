@@ -10,12 +10,4 @@ import java.util.function.IntConsumer;
 public interface LocalFetcher {
     /** The id of a request whose pod belongs to another node goes to {@code returnListener} instead of a result. */
     FetchSession openSession(FetchContext context, FetchListener listener, IntConsumer returnListener);
-
-    static void requestDocument(FetchSession session, int requestId, String url, boolean urgent) {
-        if (urgent) {
-            session.requestUrgentDocument(requestId, url);
-        } else {
-            session.requestDocument(requestId, url);
-        }
-    }
 }

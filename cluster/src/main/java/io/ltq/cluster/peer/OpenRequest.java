@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.engine.spi.FetchPriority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,7 @@ final class OpenRequest {
     final ClusterSession session;
     final int requestId;
     final String url;
-    /** Whether the request and its result bypass batching. */
-    final boolean urgent;
+    final FetchPriority priority;
     /** The index in the session's {@link RequestTable}, by which owners identify this request. */
     final int slot;
 
@@ -22,11 +22,11 @@ final class OpenRequest {
 
     long sentNanos;
 
-    OpenRequest(ClusterSession session, int requestId, String url, boolean urgent, int slot) {
+    OpenRequest(ClusterSession session, int requestId, String url, FetchPriority priority, int slot) {
         this.session = session;
         this.requestId = requestId;
         this.url = url;
-        this.urgent = urgent;
+        this.priority = priority;
         this.slot = slot;
     }
 }

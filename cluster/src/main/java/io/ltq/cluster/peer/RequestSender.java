@@ -6,6 +6,7 @@ import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.netty.buffer.ByteBuf;
@@ -57,7 +58,7 @@ final class RequestSender {
     }
 
     void sendRequest(OpenRequest request) {
-        connection.sendMessage(new RequestMessage(this, request), request.urgent);
+        connection.sendMessage(new RequestMessage(this, request), request.priority == FetchPriority.URGENT);
     }
 
     void releaseCapacity() {
@@ -174,7 +175,7 @@ final class RequestSender {
             writeOpenSession(output, session);
         }
         int startIndex = Frames.beginFrame(output, Frames.REQUEST);
-        output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.urgent));
+        output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.priority));
         Frames.writeString(output, request.url);
         Frames.endFrame(output, startIndex);
         context.counters().addCount(PeerCounter.REQUESTS_SENT, 1);

@@ -5,6 +5,7 @@ import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
@@ -59,8 +60,8 @@ final class RequestServer {
     void readRequest(ByteBuf input) {
         ServedSession session = sessions.get(input.readLong());
         int requestNumber = input.readInt();
-        LocalFetcher.requestDocument(
-                session.localSession, requestNumber, Frames.readString(input), FetchCodec.isUrgent(requestNumber));
+        session.localSession.requestDocument(
+                requestNumber, Frames.readString(input), FetchCodec.toPriority(requestNumber));
         if (session.unflushedRequestCount++ == 0) {
             unflushedSessions.add(session);
         }
@@ -129,7 +130,8 @@ final class RequestServer {
         /** Runs on any thread. */
         private void queueResult(int requestNumber, FetchResult result) {
             connection.sendMessage(
-                    output -> writeResult(output, requestNumber, result), FetchCodec.isUrgent(requestNumber));
+                    output -> writeResult(output, requestNumber, result),
+                    FetchCodec.toPriority(requestNumber) == FetchPriority.URGENT);
         }
 
         /** Runs on any thread. */

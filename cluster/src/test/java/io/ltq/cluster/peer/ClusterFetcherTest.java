@@ -16,6 +16,7 @@ import io.ltq.cluster.peer.ScriptedFetcher.Request;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
@@ -328,7 +329,7 @@ class ClusterFetcherTest {
     }
 
     private int sendRequest(FetchSession session) {
-        session.requestDocument(nextRequestId, URL);
+        session.requestDocument(nextRequestId, URL, FetchPriority.NORMAL);
         session.flushRequests();
         return nextRequestId++;
     }

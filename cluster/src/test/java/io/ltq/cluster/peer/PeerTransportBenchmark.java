@@ -6,6 +6,7 @@ import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
 import io.ltq.cluster.peer.ScriptedFetcher.Request;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.nio.file.Path;
@@ -144,7 +145,8 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
                 }
                 int pod =
                         (int) (2_000_000 * Math.pow(ThreadLocalRandom.current().nextDouble(), POPULARITY_SKEW));
-                session.requestDocument(requestCount++, PeerTestCluster.ORIGIN + "/u" + pod + "/posts/17");
+                session.requestDocument(
+                        requestCount++, PeerTestCluster.ORIGIN + "/u" + pod + "/posts/17", FetchPriority.NORMAL);
             }
             session.flushRequests();
         }

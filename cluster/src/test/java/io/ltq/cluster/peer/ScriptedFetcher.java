@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class ScriptedFetcher implements LocalFetcher {
             private final List<Request> batch = new ArrayList<>();
 
             @Override
-            public void requestDocument(int requestId, String url) {
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
                 batch.add(new Request(context, requestId, url, listener, returnListener));
             }
 

@@ -12,6 +12,7 @@ import io.ltq.cluster.coordinator.LocalEnsemble;
 import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
@@ -84,7 +85,8 @@ class UnresponsiveOwnerTest {
         try (FetchSession session =
                 executor.fetcher().openSession(context, (requestId, result) -> completedIds.add(requestId))) {
             for (int requestId = 0; requestId < REQUEST_COUNT; requestId++) {
-                session.requestDocument(requestId, PeerTestCluster.ORIGIN + "/pod" + requestId + "/profile");
+                session.requestDocument(
+                        requestId, PeerTestCluster.ORIGIN + "/pod" + requestId + "/profile", FetchPriority.NORMAL);
             }
             session.flushRequests();
             await().atMost(TIMEOUT).until(() -> completedIds.size() >= REQUEST_COUNT);

@@ -41,6 +41,12 @@ public interface Evaluator {
      */
     boolean isSatisfied();
 
+    /**
+     * Returns whether the triples of {@code predicate} that have {@code term} at one end match only patterns of an
+     * OPTIONAL whose required side has no solution with {@code term} so far. A hint: later documents may change it.
+     */
+    boolean isUnjoined(int term, int predicate);
+
     /** Makes the following slices compute a preview, unless all rows stream or the answer cannot have changed. */
     void requestPreview(int rowLimit);
 

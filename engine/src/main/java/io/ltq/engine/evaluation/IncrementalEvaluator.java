@@ -104,6 +104,11 @@ final class IncrementalEvaluator implements Evaluator {
     }
 
     @Override
+    public boolean isUnjoined(int term, int predicate) {
+        return dataset.isUnjoined(term, predicate);
+    }
+
+    @Override
     public void requestPreview(int rowLimit) {
         if (streamsAllRows
                 || rowLimit <= 0

@@ -176,6 +176,9 @@ final class QueryPipeline {
 
     private void runEvaluator() {
         hasEvaluatorWork = evaluator.runSlice(STEPS_PER_ROUND);
+        if (!hasEvaluatorWork) {
+            traversal.onEvaluatorIdle();
+        }
         boolean isPreview = phase == Phase.TRAVERSING && previews.isComputing();
         timings.finishActivity(isPreview ? QueryTimings.Activity.PREVIEWS : QueryTimings.Activity.EVALUATION);
     }

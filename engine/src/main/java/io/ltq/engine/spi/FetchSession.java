@@ -7,12 +7,7 @@ public interface FetchSession extends AutoCloseable {
      * malformed. Unless the session is closed first, the listener receives exactly one result for {@code requestId}.
      * Redirects are reported, not followed.
      */
-    void requestDocument(int requestId, String url);
-
-    /** As {@link #requestDocument}, for a request on the path to a query's first rows: it does not wait for a batch. */
-    default void requestUrgentDocument(int requestId, String url) {
-        requestDocument(requestId, url);
-    }
+    void requestDocument(int requestId, String url, FetchPriority priority);
 
     /** Submits the queued requests as one batch. */
     void flushRequests();

@@ -41,6 +41,7 @@ public final class Traversal {
     private final DocumentTable documents;
     private final LinkExtractor extractor;
     private final DocumentLoader loader;
+    private final RequestPrioritizer prioritizer;
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
     private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
     private final Queue<Document> restorableDocuments = new ArrayDeque<>();
@@ -68,6 +69,7 @@ public final class Traversal {
         this.evaluator = evaluator;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
         frontier = plan.createFrontier();
+        prioritizer = new RequestPrioritizer(evaluator);
         documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
         plan.rule().seeds().forEach(documents::addSeed);
         extractor = LinkExtractor.create(plan.rule().links(), dictionary, documents);
@@ -105,12 +107,19 @@ public final class Traversal {
             if (document == null) {
                 break;
             }
-            loader.requestDocument(document.getIndex(), document.getUrlTerm());
+            loader.requestDocument(document.getIndex(), document.getUrlTerm(), prioritizer.choosePriority(document));
         }
         if (requestCount > 0) {
             loader.flushRequests();
         }
         return requestCount;
+    }
+
+    /** Reports that the evaluator has no work, so that it can tell which of the links found so far may add rows. */
+    public void onEvaluatorIdle() {
+        if (unevaluatedTriples.isEmpty()) {
+            prioritizer.markLinksEvaluated(documents.getSize());
+        }
     }
 
     public int getOpenRequestCount() {

@@ -7,6 +7,7 @@ import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
@@ -66,7 +67,7 @@ class ConcurrentExecutionTest {
     private FetchSession openSession(FetchContext unused, FetchListener listener) {
         return new FetchSession() {
             @Override
-            public void requestDocument(int requestId, String url) {
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
                 int node = Integer.parseInt(url.substring(SimulatedWeb.ORIGIN.length()));
                 String turtle = 2 * node > DOCUMENT_COUNT
                         ? ""

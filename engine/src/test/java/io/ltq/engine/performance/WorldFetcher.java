@@ -9,6 +9,7 @@ import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.simulator.content.PodContent;
@@ -45,7 +46,7 @@ final class WorldFetcher implements DocumentFetcher {
     public FetchSession openSession(FetchContext context, FetchListener listener) {
         return new FetchSession() {
             @Override
-            public void requestDocument(int requestId, String url) {
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
                 newRequests.add(new Request(context, listener, requestId, url));
             }
 

@@ -9,6 +9,7 @@ import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.security.MessageDigest;
@@ -33,6 +34,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private final Map<String, FetchResult.Fetched> servedVersions = new HashMap<>();
     private final TripleBlockWriter blockWriter = new TripleBlockWriter();
     private final List<String> requestedPaths = new ArrayList<>();
+    private final Map<String, FetchPriority> prioritiesByUrl = new HashMap<>();
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
     private long faultDelayNanos;
@@ -86,6 +88,12 @@ public final class SimulatedWeb implements DocumentFetcher {
         return requestedPaths;
     }
 
+    public List<String> listRequestedPaths(FetchPriority priority) {
+        return requestedPaths.stream()
+                .filter(path -> prioritiesByUrl.get(ORIGIN + path) == priority)
+                .toList();
+    }
+
     int getOpenSessionCount() {
         return openSessionCount;
     }
@@ -133,8 +141,9 @@ public final class SimulatedWeb implements DocumentFetcher {
         }
 
         @Override
-        public void requestDocument(int requestId, String url) {
+        public void requestDocument(int requestId, String url, FetchPriority priority) {
             queuedUrls.put(requestId, url);
+            prioritiesByUrl.put(url, priority);
         }
 
         @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.ResponseInterpreter;
@@ -166,8 +167,8 @@ final class StorageDiscovery {
             }
         };
         scheduler.counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
-        scheduler.host.resubmitWaiter(
-                new Waiter(new Requester(context, null, unlessRelocated, null), 0, url, cause.locator, false));
+        scheduler.host.resubmitWaiter(new Waiter(
+                new Requester(context, null, unlessRelocated, null), 0, url, cause.locator, FetchPriority.NORMAL));
         return true;
     }
 

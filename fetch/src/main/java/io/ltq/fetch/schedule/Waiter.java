@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -17,7 +18,7 @@ public final class Waiter {
     final Requester requester;
     final int requestId;
     final DocumentUrl url;
-    private final boolean urgent;
+    final FetchPriority priority;
     PodLocator locator;
     PodLocation location;
     /** The session's credential, if it may be sent to this document's origin. */
@@ -44,8 +45,8 @@ public final class Waiter {
     boolean requiresNewConnection;
     private boolean counted;
 
-    public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, boolean urgent) {
-        this.urgent = urgent;
+    public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, FetchPriority priority) {
+        this.priority = priority;
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
@@ -53,7 +54,7 @@ public final class Waiter {
     }
 
     public boolean isUrgent() {
-        return urgent;
+        return priority == FetchPriority.URGENT;
     }
 
     public void setRequestedIri(String iri) {

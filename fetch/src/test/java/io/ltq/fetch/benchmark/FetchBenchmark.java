@@ -11,6 +11,7 @@ import com.sun.management.ThreadMXBean;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
@@ -141,7 +142,7 @@ public final class FetchBenchmark {
                         String path = prefix.substring(prefix.indexOf('/', "http://".length()));
                         int requestId = evenMicros + (BenchmarkServer.isFailing(path) ? 1 : 0);
                         for (int document = 0; document < DOCUMENTS_PER_VISIT; document++) {
-                            session.requestDocument(requestId, prefix + document);
+                            session.requestDocument(requestId, prefix + document, FetchPriority.NORMAL);
                         }
                         session.flushRequests();
                     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchCounters;
@@ -138,7 +139,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             demand.user = user;
             demand.startMs = nowMs;
             demand.requester = requester;
-            resubmitWaiter(new Waiter(requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator, false));
+            resubmitWaiter(new Waiter(
+                    requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator, FetchPriority.NORMAL));
         }
         return demands;
     }

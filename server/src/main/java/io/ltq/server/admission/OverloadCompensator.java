@@ -3,6 +3,7 @@ package io.ltq.server.admission;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
 import java.util.function.LongSupplier;
 
@@ -20,8 +21,8 @@ public record OverloadCompensator(DocumentFetcher delegate, LongSupplier overloa
         long initialOverloadNanos = overloadNanos.getAsLong();
         return new FetchSession() {
             @Override
-            public void requestDocument(int requestId, String url) {
-                session.requestDocument(requestId, url);
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
+                session.requestDocument(requestId, url, priority);
             }
 
             @Override

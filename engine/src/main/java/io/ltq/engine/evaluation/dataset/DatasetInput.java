@@ -97,6 +97,12 @@ public final class DatasetInput {
         }
     }
 
+    /** Returns whether {@code predicate} has patterns, and {@link PatternTable#isUnjoined} holds for all it matches. */
+    public boolean isUnjoined(int term, int predicate) {
+        PatternTable[] tables = tablesByPredicate.get(predicate);
+        return tables.length > 0 && areUnjoined(tables, term) && areUnjoined(tablesByPredicate.get(NONE), term);
+    }
+
     /** Returns the number of rows in all tables. The answer cannot change while it stays the same. */
     public long getMatchCount() {
         return matchCount;
@@ -104,6 +110,15 @@ public final class DatasetInput {
 
     public List<PatternTable> getPatternTables() {
         return Collections.unmodifiableList(patternTables);
+    }
+
+    private static boolean areUnjoined(PatternTable[] tables, int term) {
+        for (PatternTable table : tables) {
+            if (!table.isUnjoined(term)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private IntPredicate createUrlTest(@Nullable Set<String> documentUrls) {

@@ -6,6 +6,9 @@ import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.StateRegistry;
 import io.ltq.engine.rdf.TermDictionary;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** The distinct solutions of one triple pattern. Each is supported by the first document that supplied it. */
@@ -18,6 +21,9 @@ public final class PatternTable {
 
     private final int graphSlot;
     private final IntPredicate includesUrl;
+
+    /** For each variable shared with the required side of an enclosing OPTIONAL, the terms that it has had there. */
+    private final List<IntSet> requiredTermSets = new ArrayList<>(0);
 
     PatternTable(TriplePattern pattern, IntPredicate includesUrl, TermDictionary dictionary, StateRegistry registry) {
         this.pattern = pattern;
@@ -40,6 +46,21 @@ public final class PatternTable {
 
     public TripleSelector getSelector() {
         return new TripleSelector(constants[0], constants[1], constants[2]);
+    }
+
+    /** Declares that this pattern is in an OPTIONAL whose required side binds one of its variables to {@code terms}. */
+    public void addRequiredTerms(IntSet terms) {
+        requiredTermSets.add(terms);
+    }
+
+    /** Returns whether this pattern shares variables with a required side, and none has had {@code term} there. */
+    boolean isUnjoined(int term) {
+        for (int index = 0; index < requiredTermSets.size(); index++) {
+            if (requiredTermSets.get(index).contains(term)) {
+                return false;
+            }
+        }
+        return !requiredTermSets.isEmpty();
     }
 
     /** Adds the triple's solution, built in {@code row}, and returns whether there was one and it was new. */

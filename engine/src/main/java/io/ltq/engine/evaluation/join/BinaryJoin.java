@@ -29,6 +29,7 @@ final class BinaryJoin extends Operator implements Revertible {
     private final SolutionStore leftRows;
     private final SolutionStore rightRows;
     private final IntBinaryOperator supportMerger;
+    private final RequiredTerms requiredTerms;
     /** The store that the other input's current row is probing. */
     private @Nullable SolutionStore probedRows;
 
@@ -43,11 +44,21 @@ final class BinaryJoin extends Operator implements Revertible {
         this.overlapSlots = node.getOverlapSlots().toArray();
         this.rightSlots = rightNode.getSlots().toArray();
         this.left = node.getInput().createOperator(context);
+        int earlierTableCount = context.getDataset().getPatternTables().size();
         this.right = kind == Kind.MINUS ? context.createBlockedInput(rightNode) : rightNode.createOperator(context);
         this.leftRows = new SolutionStore(node.getInput().getSlots(), sharedSlots, context);
         this.rightRows =
                 new SolutionStore(kind == Kind.MINUS ? sharedSlots : rightNode.getSlots(), sharedSlots, context);
         this.supportMerger = context.createSupportMerger();
+        this.requiredTerms = new RequiredTerms(
+                node.getInput().getSchema(),
+                left instanceof BinaryJoin join ? join.requiredTerms : null,
+                context.getRegistry());
+        if (kind == Kind.OPTIONAL) {
+            context.getDataset().getPatternTables().stream()
+                    .skip(earlierTableCount)
+                    .forEach(requiredTerms::shareWith);
+        }
     }
 
     @Override
@@ -80,6 +91,7 @@ final class BinaryJoin extends Operator implements Revertible {
     private boolean consumeRow() {
         if (left.advanceRow()) {
             leftRows.addRow(left.getRow());
+            requiredTerms.addRow(left.getRow());
             probedRows = rightRows.startProbe(left.getRow());
         } else if (budget.isExhausted() || !right.advanceRow()) {
             return false;

@@ -22,6 +22,10 @@ public final class Document {
     /** The length of the longest known redirect chain that ends here. */
     byte incomingRedirectCount;
 
+    // The other term and the predicate of the triple that first linked here; NONE where there is none or it is unknown.
+    int linkSource;
+    int linkPredicate;
+
     boolean isSupplier;
     boolean isPinned;
 
@@ -50,6 +54,14 @@ public final class Document {
     /** Returns the document that first linked or redirected to this one, or null for a seed's document. */
     public @Nullable Document getSupplier() {
         return supplier;
+    }
+
+    public int getLinkSource() {
+        return linkSource;
+    }
+
+    public int getLinkPredicate() {
+        return linkPredicate;
     }
 
     /** Returns whether this is the supplier of any document. */

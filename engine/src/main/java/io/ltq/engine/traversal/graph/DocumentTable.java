@@ -24,7 +24,7 @@ public final class DocumentTable {
     /** The length of the longest redirect chain that is followed. */
     public static final int MAX_REDIRECTS = 10;
 
-    private static final int DOCUMENT_BYTES = 72;
+    private static final int DOCUMENT_BYTES = 80;
     private static final int READ_OUTCOME_BYTES = 72;
 
     private final TermDictionary dictionary;
@@ -53,9 +53,12 @@ public final class DocumentTable {
         return addSeed(seed).followRedirects().outcome instanceof DocumentOutcome.Read;
     }
 
-    /** Makes the document of {@code term} reachable and returns it, or returns null if it has none in the scope. */
+    /**
+     * Makes the document of {@code term} reachable and returns it, or returns null if it has none in the scope.
+     * {@code predicate} links {@code sourceTerm} with {@code term}, in either direction.
+     */
     @Nullable
-    Document addLink(int term, Document supplier, @Nullable Visit visit) {
+    Document addLink(int sourceTerm, int predicate, int term, Document supplier, @Nullable Visit visit) {
         byte[] bytes = dictionary.getArray(term);
         int offset = dictionary.getOffset(term);
         int termLength = dictionary.getLength(term);
@@ -68,7 +71,13 @@ public final class DocumentTable {
             return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
         }
         int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
-        return addDocument(urlTerm, supplier, visit);
+        int nextIndex = documents.size();
+        Document document = addDocument(urlTerm, supplier, visit);
+        if (documents.size() > nextIndex) {
+            document.linkSource = sourceTerm;
+            document.linkPredicate = predicate;
+        }
+        return document;
     }
 
     /** Sets the outcome of {@code document}. A redirect that closes a loop or makes a chain too long is a failure. */

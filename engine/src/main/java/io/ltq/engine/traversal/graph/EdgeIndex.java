@@ -65,10 +65,15 @@ final class EdgeIndex {
 
     /** Returns the selector of the triples that are steps on {@code symbol} from {@code source}, which may be NONE. */
     TripleSelector toSelector(int source, int symbol) {
-        int predicate = predicateTerms[PathAutomaton.getPredicateIndex(symbol)];
+        int predicate = getPredicate(symbol);
         return PathAutomaton.isInverse(symbol)
                 ? new TripleSelector(NONE, predicate, source)
                 : new TripleSelector(source, predicate, NONE);
+    }
+
+    /** Returns NONE for the symbols of the predicates that the automaton does not name. */
+    int getPredicate(int symbol) {
+        return predicateTerms[PathAutomaton.getPredicateIndex(symbol)];
     }
 
     long[] getEdges(Document document) {

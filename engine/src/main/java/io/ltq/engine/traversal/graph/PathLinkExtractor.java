@@ -111,7 +111,7 @@ final class PathLinkExtractor implements LinkExtractor {
             for (int index = 0; index < transitions.size(); index++) {
                 PathAutomaton.Transition transition = transitions.get(index);
                 if (transition.symbols().get(EdgeIndex.getSymbol(edge))) {
-                    reachTerm(EdgeIndex.getTarget(edge), transition.targetState(), expansion);
+                    followEdge(edge, transition.targetState(), expansion);
                 }
             }
             stepCount += Math.max(1, transitions.size());
@@ -133,8 +133,11 @@ final class PathLinkExtractor implements LinkExtractor {
         }
     }
 
-    private void reachTerm(int term, int state, Expansion origin) {
-        Document ownDocument = documents.addLink(term, origin.document, origin.visit);
+    private void followEdge(long edge, int state, Expansion origin) {
+        int term = EdgeIndex.getTarget(edge);
+        int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
+        Document ownDocument =
+                documents.addLink(EdgeIndex.getSource(edge), predicate, term, origin.document, origin.visit);
         if (automaton.getTransitions(state).isEmpty()) {
             return;
         }

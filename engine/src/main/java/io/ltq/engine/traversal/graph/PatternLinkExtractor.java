@@ -76,7 +76,13 @@ final class PatternLinkExtractor implements LinkExtractor {
             EncodedPattern pattern = patterns.get(index);
             if (pattern.matchesTriple(document.triples, offset)) {
                 for (int position : pattern.linkPositions) {
-                    documents.addLink(document.triples[offset + position], document, null);
+                    int sourceTerm = document.triples[offset + 2 - position];
+                    documents.addLink(
+                            sourceTerm,
+                            document.triples[offset + 1],
+                            document.triples[offset + position],
+                            document,
+                            null);
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.rdf.JsonLdContexts;
 import io.ltq.engine.reachability.DocumentScope;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.traversal.graph.DocumentTable;
@@ -78,7 +79,7 @@ final class ContextLoader implements JsonLdContexts {
 
     private void sendRequest(ContextRequest request, String url) {
         requests.add(request);
-        session.requestDocument(-requests.size(), url);
+        session.requestDocument(-requests.size(), url, FetchPriority.NORMAL);
         session.flushRequests();
     }
 }

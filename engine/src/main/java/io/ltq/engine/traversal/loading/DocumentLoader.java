@@ -15,6 +15,7 @@ import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
@@ -75,10 +76,10 @@ public final class DocumentLoader {
     }
 
     /** Queues a request until {@link #flushRequests}. */
-    public void requestDocument(int documentIndex, int urlTerm) {
+    public void requestDocument(int documentIndex, int urlTerm, FetchPriority priority) {
         urlTermsByDocumentIndex = IntArrays.grow(urlTermsByDocumentIndex, documentIndex + 1);
         urlTermsByDocumentIndex[documentIndex] = urlTerm;
-        session.requestDocument(documentIndex, decodeUrl(documentIndex));
+        session.requestDocument(documentIndex, decodeUrl(documentIndex), priority);
     }
 
     public void flushRequests() {

@@ -1,0 +1,59 @@
+package io.ltq.engine.traversal;
+
+import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.traversal.graph.Document;
+import java.util.BitSet;
+
+/**
+ * Chooses the priority of each request of one query. A rule follows links without regard to joins and filters, so most
+ * documents may be irrelevant to the rows: the likes of posts that do not match, say. See
+ * journal/background-requests.md. Confined to the query's thread.
+ */
+final class RequestPrioritizer {
+    private static final int URGENT_REQUEST_COUNT = 32;
+    private static final int NEAR_SEED_LINK_COUNT = 2;
+
+    private final Evaluator evaluator;
+    private final BitSet backgroundDocumentIndexes = new BitSet();
+    private int requestCount;
+    private int evaluatedLinkCount;
+
+    RequestPrioritizer(Evaluator evaluator) {
+        this.evaluator = evaluator;
+    }
+
+    /** Records that the evaluator has processed the triples that link to the first {@code documentCount} documents. */
+    void markLinksEvaluated(int documentCount) {
+        evaluatedLinkCount = documentCount;
+    }
+
+    FetchPriority choosePriority(Document document) {
+        if (isBackground(document)) {
+            backgroundDocumentIndexes.set(document.getIndex());
+            return FetchPriority.BACKGROUND;
+        }
+        if (requestCount++ < URGENT_REQUEST_COUNT) {
+            return FetchPriority.URGENT;
+        }
+        return isNearSeed(document) ? FetchPriority.NEAR_SEED : FetchPriority.NORMAL;
+    }
+
+    private boolean isBackground(Document document) {
+        Document supplier = document.getSupplier();
+        if (supplier == null) {
+            return false;
+        }
+        return backgroundDocumentIndexes.get(supplier.getIndex())
+                || (document.getIndex() < evaluatedLinkCount
+                        && evaluator.isUnjoined(document.getLinkSource(), document.getLinkPredicate()));
+    }
+
+    private static boolean isNearSeed(Document document) {
+        Document ancestor = document.getSupplier();
+        for (int count = 0; count < NEAR_SEED_LINK_COUNT && ancestor != null; count++) {
+            ancestor = ancestor.getSupplier();
+        }
+        return ancestor == null;
+    }
+}
