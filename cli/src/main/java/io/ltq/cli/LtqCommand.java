@@ -59,8 +59,7 @@ public final class LtqCommand {
     public static void main(String[] arguments) {
         // Class loading dominates a short command; see journal/interface-timings.md.
         ForkJoinPool.commonPool().execute(() -> Json.MAPPER.readerFor(Manifest.class));
-        System.exit(
-                createCommandLine(System.getenv(), selectSubcommands(arguments)).execute(arguments));
+        System.exit(createCommandLine(System.getenv(), arguments).execute(arguments));
     }
 
     /** Returns the subcommand that the first argument names, or else all of them. */
@@ -72,20 +71,16 @@ public final class LtqCommand {
         return namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands;
     }
 
-    /** Creates the parser of all commands, which reads {@code LTQ_} variables from {@code environment}. */
-    static CommandLine createCommandLine(Map<String, String> environment) {
-        return createCommandLine(environment, SUBCOMMANDS);
-    }
-
-    private static CommandLine createCommandLine(Map<String, String> environment, List<Class<?>> subcommands) {
+    /** Creates a parser that suffices for {@code arguments} and reads {@code LTQ_} variables from {@code environment}. */
+    static CommandLine createCommandLine(Map<String, String> environment, String... arguments) {
         CommandLine commandLine = new CommandLine(new LtqCommand());
-        subcommands.forEach(commandLine::addSubcommand);
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(URI.class, LtqCommand::parseHttpUrl)
                 .setDefaultValueProvider(new SettingsProvider(environment))
-                .setParameterExceptionHandler((exception, arguments) -> reportUsageError(exception))
+                .setParameterExceptionHandler((exception, unused) -> reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
     }
 

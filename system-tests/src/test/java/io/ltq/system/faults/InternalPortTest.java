@@ -35,7 +35,7 @@ class InternalPortTest {
         try (VirtualNetwork network = new VirtualNetwork(directory, 3, FaultRun.WORLD)) {
             File authority = network.getCertificates().getAuthorityFile().toFile();
             ClusterCertificates otherCluster = ClusterCertificates.generate(directory.resolve("other-certificates"));
-            List<SocketFactory> strangers = List.of(
+            List<SocketFactory> untrustedClients = List.of(
                     createSocketFactory(SslContextBuilder.forClient().trustManager(authority)),
                     createSocketFactory(SslContextBuilder.forClient()
                             .trustManager(authority)
@@ -46,8 +46,8 @@ class InternalPortTest {
             FaultRun.verifyScenario(network.getDeployment(), run -> {
                 for (ClusterProcess process : network.getDeployment().cluster().listProcesses()) {
                     for (int port : listInternalPorts(process)) {
-                        for (SocketFactory stranger : strangers) {
-                            assertRefused(stranger, process.getUrl().getHost(), port);
+                        for (SocketFactory untrustedClient : untrustedClients) {
+                            assertRefused(untrustedClient, process.getUrl().getHost(), port);
                         }
                     }
                 }

@@ -206,9 +206,9 @@ class IsolationTest {
                 client -> client.getRows(id, 0, 1),
                 client -> client.cancelQuery(id));
         deployment.cluster().getNodes().stream().filter(ClusterProcess::isAlive).forEach(node -> {
-            for (LtqClient stranger : List.of(
+            for (LtqClient otherClient : List.of(
                     deployment.createClient(VIEWERS.get(1), List.of(node)), TestCluster.createClient(List.of(node)))) {
-                calls.forEach(call -> assertFailsWith(ErrorCode.QUERY_NOT_FOUND, () -> call.accept(stranger)));
+                calls.forEach(call -> assertFailsWith(ErrorCode.QUERY_NOT_FOUND, () -> call.accept(otherClient)));
             }
         });
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tests what {@code bin/ltq} takes from its environment. */
@@ -27,6 +28,21 @@ class LauncherTest {
                             .lines())
                     .containsSequence("length", "1");
         }
+    }
+
+    /** {@code -Xshare:on} makes the JVM exit unless it can use the archive. */
+    @Test
+    @Tag("slow")
+    void loadsTheClassesOfAQueryFromTheArchive() throws IOException {
+        Commands.runCommand("env", "LTQ_SKIP_BUILD=1", LAUNCHER, "build-class-archive");
+
+        String output = Commands.runCommand(
+                "env", "LTQ_SKIP_BUILD=1", "LTQ_JAVA_OPTS=-Xshare:on -Xlog:class+load", LAUNCHER, "query", "--help");
+
+        assertThat(output.lines().filter(line -> line.contains("io.ltq.cli.query.QueryCommand ")))
+                .singleElement()
+                .asString()
+                .endsWith("source: shared objects file");
     }
 
     @Test
