@@ -28,5 +28,11 @@ The first four faults never broke a promise. The last one left the cluster down,
 3. The third run verified: 913 accepted queries ended, 55 of them after a resume; 213 answers were checked in full, and
    7.5 million pod requests against the limit. Coverage was 99.896%, with 3.3 `pod_rate_limit` entries per query.
 
-No test on one machine covers the fix, because none can drop unsynced writes. A standalone coordinator still has only the
-sync after start-up.
+## The test
+A preloaded library copies a file whenever a process syncs it. After SIGKILL, `VolatileDisk` reverts every file to its last copy;
+a truncation counts as durable at once, which produces the empty snapshots. `PowerLossTest` does that to one and to three
+coordinators, and `ProcessFaultTest` to three nodes in mid-write. A FUSE file system could also revert directory operations, but
+needs a device that containers often lack.
+
+Both cases of `PowerLossTest` fail when `SyncingSnapshotLog` passes on ZooKeeper's own choice of whether to sync. A standalone
+coordinator now uses that class too, which made the sync after start-up redundant.

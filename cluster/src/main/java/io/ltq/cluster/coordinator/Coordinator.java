@@ -3,14 +3,11 @@ package io.ltq.cluster.coordinator;
 import io.ltq.cluster.ClusterCertificates;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 
@@ -93,31 +90,11 @@ public final class Coordinator implements AutoCloseable {
 
     private void runServer(QuorumPeerConfig settings) {
         try {
-            runner.runServer(settings, port -> {
-                syncDatabase();
-                clientPort.complete(port);
-            });
+            runner.runServer(settings, clientPort::complete);
             termination.complete(null);
         } catch (Throwable e) {
             clientPort.completeExceptionally(e);
             termination.completeExceptionally(e);
-        }
-    }
-
-    /**
-     * ZooKeeper syncs neither its directories nor the first snapshot of a standalone server, and it refuses to load a
-     * log without a valid snapshot. See journal/power-loss.md.
-     */
-    private void syncDatabase() {
-        try (Stream<Path> paths = Files.walk(config.dataDirectory().resolve(DATABASE_DIRECTORY))) {
-            for (Path path :
-                    Stream.concat(paths, Stream.of(config.dataDirectory())).toList()) {
-                try (FileChannel channel = FileChannel.open(path)) {
-                    channel.force(true);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -8,7 +8,8 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 /** One of the two ways to run a ZooKeeper server. */
 interface ZooKeeperRunner {
     /** Blocks until the server stops. {@code startListener} receives the client port once that is bound. */
-    void runServer(QuorumPeerConfig settings, IntConsumer startListener) throws IOException, AdminServerException;
+    void runServer(QuorumPeerConfig settings, IntConsumer startListener)
+            throws IOException, InterruptedException, AdminServerException;
 
     void close();
 }

@@ -52,6 +52,7 @@ final class LogCluster implements AutoCloseable {
     private final Map<String, BookKeeperLogStore> stores = new ConcurrentHashMap<>();
     private final Map<String, Integer> firstPorts = new HashMap<>();
     private final Map<Path, DiskSpace> diskSpaces = new ConcurrentHashMap<>();
+    private final Map<String, String> processEnvironment = new HashMap<>();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
     private final LogTuning tuning = new LogTuning(
             LogTuning.DEFAULT.commitInterval(),
@@ -100,6 +101,11 @@ final class LogCluster implements AutoCloseable {
     /** Applies to the nodes started from now on. */
     void setCertificates(ClusterCertificates certificates) {
         this.certificates = certificates;
+    }
+
+    /** Returns the mutable environment variables of the node processes started from now on. */
+    Map<String, String> getProcessEnvironment() {
+        return processEnvironment;
     }
 
     void setDiskSpace(String nodeId, DiskSpace space) {

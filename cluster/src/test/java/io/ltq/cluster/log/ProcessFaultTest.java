@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.ltq.api.ErrorCode;
+import io.ltq.cluster.coordinator.VolatileDisk;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import java.io.File;
 import java.io.IOException;
@@ -38,19 +39,21 @@ class ProcessFaultTest extends LogClusterTestBase {
 
     @Test
     void recoversAfterAllNodesAreKilledInMidWrite() throws Exception {
+        killAllNodesInMidWrite();
+
+        assertRecoveredAfterRestart();
+    }
+
+    @Test
+    void recoversAfterAllNodesLoseUnsyncedWrites() throws Exception {
+        VolatileDisk disk = new VolatileDisk(directory);
+        cluster.getProcessEnvironment().putAll(disk.getEnvironment());
+        killAllNodesInMidWrite();
         for (String nodeId : List.of("a", "b", "c")) {
-            startProcess(nodeId);
+            disk.dropUnsyncedWrites(cluster.getDirectory(nodeId));
         }
-        processes.forEach(process -> process.awaitNewQueries(20));
-        killProcesses();
 
-        cluster.startNodes("a", "b", "c");
-
-        processes.forEach(process -> assertRecovered(
-                process,
-                Maps.toMap(
-                        process.getRecordCounts().keySet(),
-                        queryId -> cluster.awaitClaim("a", queryId).earlierRecords())));
+        assertRecoveredAfterRestart();
     }
 
     @Test
@@ -118,6 +121,25 @@ class ProcessFaultTest extends LogClusterTestBase {
         waitUntil(() -> Files.notExists(firstEntryLog));
 
         assertThat(firstJournals).isNotEmpty().noneMatch(File::exists);
+    }
+
+    private void killAllNodesInMidWrite() throws IOException {
+        for (String nodeId : List.of("a", "b", "c")) {
+            startProcess(nodeId);
+        }
+        processes.forEach(process -> process.awaitNewQueries(20));
+        killProcesses();
+    }
+
+    private void assertRecoveredAfterRestart() throws IOException {
+        cluster.startNodes("a", "b", "c");
+        for (WorkloadProcess process : processes) {
+            assertRecovered(
+                    process,
+                    Maps.toMap(
+                            process.getRecordCounts().keySet(),
+                            queryId -> cluster.awaitClaim("a", queryId).earlierRecords()));
+        }
     }
 
     private WorkloadProcess startProcess(String nodeId, String... jvmOptions) throws IOException {

@@ -5,10 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.ltq.cluster.coordinator.JavaProcesses;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -27,21 +26,16 @@ final class WorkloadProcess implements AutoCloseable {
     private final Thread outputReader = new Thread(this::readOutput);
 
     WorkloadProcess(LogCluster cluster, String nodeId, int queriesPerSecond, String... jvmOptions) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "-XX:MaxDirectMemorySize=128m"));
-        command.addAll(List.of(jvmOptions));
-        command.addAll(List.of(
-                "-cp",
-                System.getProperty("java.class.path"),
-                LogWorkload.class.getName(),
-                cluster.getConnectString(),
-                nodeId,
-                String.valueOf(cluster.getFirstPort(nodeId)),
-                cluster.getDirectory(nodeId).toString(),
-                String.valueOf(queriesPerSecond)));
-        process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        process = JavaProcesses.createBuilder(
+                        cluster.getProcessEnvironment(),
+                        List.of(jvmOptions),
+                        LogWorkload.class,
+                        cluster.getConnectString(),
+                        nodeId,
+                        cluster.getFirstPort(nodeId),
+                        cluster.getDirectory(nodeId),
+                        queriesPerSecond)
+                .start();
         outputReader.start();
     }
 

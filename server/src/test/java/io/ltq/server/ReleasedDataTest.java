@@ -1,0 +1,109 @@
+package io.ltq.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ltq.cluster.coordinator.Coordinator;
+import io.ltq.cluster.coordinator.CoordinatorConfig;
+import io.ltq.server.ApiClient.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/**
+ * Starts a coordinator and a node on the data directories that version 0.1.0 left after SIGKILL. The archive also has
+ * the events that a client had received of three queries: one that ended, one that was interrupted, and one that was
+ * interrupted again after a takeover. The last two were waiting for one document.
+ */
+class ReleasedDataTest {
+    @TempDir
+    private static Path directory;
+
+    private static Coordinator coordinator;
+    private static Node node;
+    private static ApiClient client;
+
+    @BeforeAll
+    static void startNode() throws Exception {
+        extractArchive("/released/0.1.0.zip");
+        coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
+        NodeConfig config = CommandLine.populateCommand(
+                        new NodeCommand(),
+                        "--node-id=only",
+                        "--data-dir=" + directory.resolve("node"),
+                        "--port=" + TestPorts.reserveRange(),
+                        "--coordinators=" + coordinator.getConnectString(),
+                        "--log-copies=1",
+                        "--allowed-origins-only")
+                .createConfig();
+        node = Node.start(config);
+        client = new ApiClient(config.self().url(), null);
+        await().atMost(Duration.ofMinutes(1)).until(() -> client.get("/readyz").status() == 200);
+    }
+
+    @AfterAll
+    static void stopNode() {
+        node.close();
+        coordinator.close();
+    }
+
+    @Test
+    void servesEndedQueryUnchanged() throws IOException {
+        Reply reply = fetchResource("ended", "results");
+
+        for (String type : List.of("accepted", "row", "end")) {
+            assertThat(reply.getEvents(type)).isNotEmpty().isEqualTo(readOriginalEvents("ended", type));
+        }
+        assertThat(fetchResource("ended", "manifest").getJson())
+                .isEqualTo(ApiClient.parseJson(Files.readString(directory.resolve("ended-manifest.json"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"interrupted", "claimed"})
+    void resumesUnfinishedQuery(String queryName) throws IOException {
+        Reply reply = fetchResource(queryName, "results");
+
+        assertThat(reply.getEvents("row")).hasSize(2).isEqualTo(readOriginalEvents(queryName, "row"));
+        assertThat(reply.getEvents("end").get(0).at("/counts/read").asInt()).isEqualTo(2);
+        assertThat(reply.getEvents("end").get(0).at("/reasons/blocked_address").asInt())
+                .isPositive();
+    }
+
+    private static Reply fetchResource(String queryName, String resource) throws IOException {
+        String queryId =
+                readOriginalEvents(queryName, "accepted").get(0).path("id").asText();
+        return await().atMost(Duration.ofMinutes(1))
+                .until(() -> client.get("/v1/queries/" + queryId + "/" + resource), reply -> reply.status() != 503);
+    }
+
+    private static List<JsonNode> readOriginalEvents(String queryName, String type) throws IOException {
+        return Files.readAllLines(directory.resolve(queryName + ".ndjson")).stream()
+                .map(ApiClient::parseJson)
+                .filter(event -> event.path("type").asText().equals(type))
+                .toList();
+    }
+
+    private static void extractArchive(String resource) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(ReleasedDataTest.class.getResourceAsStream(resource))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                if (entry.isDirectory()) {
+                    Files.createDirectories(directory.resolve(entry.getName()));
+                } else {
+                    Files.copy(archive, directory.resolve(entry.getName()));
+                }
+            }
+        }
+    }
+}
