@@ -25,9 +25,6 @@ final class AdmissionPolicy {
     /** The buckets act as one, so their mean fills this far only if the whole cluster exceeds its limit. */
     private static final double SATURATED_PRESSURE = 0.6;
 
-    /** A collection pause affects two or three samples, which the median of this many ignores. */
-    private static final int DELAY_SAMPLE_COUNT = 9;
-
     private static final double AVERAGING_SECONDS = 0.5;
     private static final double MAX_DELAY_SECONDS = 0.3;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
@@ -62,7 +59,7 @@ final class AdmissionPolicy {
             .build();
     private final MovingAverage workRate = new MovingAverage(AVERAGING_SECONDS, 0);
     private final MovingAverage utilization = new MovingAverage(AVERAGING_SECONDS, 0);
-    private final MovingMedian delaySeconds = new MovingMedian(DELAY_SAMPLE_COUNT);
+    private final DelayFilter delay;
     private double memoryUtilization;
     private ClusterLoad cluster = new ClusterLoad(new LoadReport(0, 0, 0, 0, 0), List.of());
     private int runningQueryCount;
@@ -74,6 +71,7 @@ final class AdmissionPolicy {
     AdmissionPolicy(int coreCount, AdmissionTargets targets) {
         this.coreCount = coreCount;
         this.targets = targets;
+        delay = new DelayFilter(targets.getDelaySeconds());
         rateController = new RateController(coreCount, targets);
     }
 
@@ -138,7 +136,7 @@ final class AdmissionPolicy {
         workSinceSample = 0;
         utilization.addSample(sample.utilization(), intervalSeconds);
         memoryUtilization = sample.memoryUtilization();
-        delaySeconds.addSample(sample.delaySeconds());
+        delay.addSample(sample.delaySeconds());
         unsaturatedSeconds += utilization.getMean() < targets.utilization() ? intervalSeconds : 0;
 
         cluster = new ClusterLoad(createReport(), peerReports);
@@ -153,7 +151,7 @@ final class AdmissionPolicy {
                 (float) Math.max(0, utilization.getMean()),
                 (float) getPressure(Priority.NORMAL),
                 (float) getPressure(Priority.LOW),
-                (float) delaySeconds.getMedian(),
+                (float) delay.getDelaySeconds(),
                 (float) workRate.getMean());
     }
 
@@ -179,7 +177,7 @@ final class AdmissionPolicy {
     /** Covers the costs that work does not predict. It is false while no query runs, whatever else loads the machine. */
     private boolean lacksResources(Priority priority) {
         double memoryLimit = priority == Priority.NORMAL ? MAX_MEMORY_UTILIZATION : MAX_LOW_PRIORITY_MEMORY_UTILIZATION;
-        return !isIdle() && (delaySeconds.getMedian() >= MAX_DELAY_SECONDS || memoryUtilization >= memoryLimit);
+        return !isIdle() && (delay.getDelaySeconds() >= MAX_DELAY_SECONDS || memoryUtilization >= memoryLimit);
     }
 
     private QueryTemplate getTemplate(Submission submission) {

@@ -34,7 +34,7 @@ class AdmissionPolicyTest {
     @ParameterizedTest
     @CsvSource({"0.5,0", "0,0.95"})
     void refusesOnLagOrMemoryUnlessNoQueryRuns(double lagSeconds, double memoryUtilization) {
-        IntStream.range(0, 5)
+        IntStream.range(0, 9)
                 .forEach(
                         index -> policy.recordSample(new LoadSample(0.1, 1, lagSeconds, memoryUtilization), List.of()));
         AdmissionPolicy.Ticket ticket = tryAdmitQuery("alice");

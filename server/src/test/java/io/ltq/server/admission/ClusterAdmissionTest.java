@@ -11,10 +11,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The policies of a whole cluster in a closed loop with its load, on a simulated clock and with a fixed seed. */
 class ClusterAdmissionTest {
     /** The queries per second at which the sixty nodes reach the default target delay. */
-    private static final double CAPACITY = 300;
+    private static final double CAPACITY = 290;
 
     /** The same for each node of a cluster with a speed of 1. */
-    private static final double NODE_CAPACITY = 5;
+    private static final double NODE_CAPACITY = 4.85;
 
     private static final double MAX_BUSY_SHARE = 0.001;
     private static final double MAX_LATENCY_RATIO = 1.5;

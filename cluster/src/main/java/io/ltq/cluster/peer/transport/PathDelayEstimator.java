@@ -9,7 +9,7 @@ final class PathDelayEstimator {
     /** The minimum rises by 1 ms per second, which follows clock drift and a change to a longer route. */
     private static final int ELAPSED_TIME_PER_DRIFT = 1000;
 
-    private static final double AVERAGING_NANOS = 100e6;
+    private static final double AVERAGING_NANOS = 50e6;
 
     private boolean hasSample;
     private long minDifferenceNanos;
