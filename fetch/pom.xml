@@ -59,5 +59,10 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,12 +4,13 @@ import java.util.Locale;
 
 /** The monotonic counters of a {@link PodFetcher}. */
 public enum FetchCounter {
-    DOCUMENTS_REQUESTED("Documents that queries or storage discovery asked this owner for"),
+    DOCUMENTS_REQUESTED("Documents that queries, refreshes or storage discovery asked this owner for"),
     DOCUMENTS_ENDED("Requested documents that got a result or were withdrawn"),
     CACHE_HITS("Documents served from the owner's cache"),
     COALESCED("Documents that joined another query's request"),
     REQUESTS_SENT("HTTP requests sent to pods"),
     NOT_MODIFIED("Stored responses that a pod confirmed with status 304"),
+    REFRESHES("Public documents requested before their stored response expired"),
     RETRIES("Documents requested again after a lost connection, a pause or a DPoP challenge"),
     HEDGES("Second requests for documents whose first was slow"),
     TIMEOUTS("Requests that exceeded a fetch timeout"),

@@ -5,32 +5,70 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that wait for a pod's permits. Each user has a FIFO lane, and the lanes take turns. Requests that serve
  * many users have a lane of their own, which gets every second turn: a backlog of private requests must not delay a
- * document that everyone is waiting for. A request that ended or changed lanes is dropped when it is next seen.
+ * document that everyone is waiting for.
+ * Background requests come last, those of the oldest query first, until they are promoted to one of the other lanes. A
+ * request that ended or changed lanes is dropped when it is next seen.
  */
 final class FairQueue {
+    private static final Comparator<PodRequest> PROMOTION_ORDER =
+            Comparator.comparingLong(request -> request.promotionNanos);
+
     private final Object2ObjectLinkedOpenHashMap<String, ArrayDeque<PodRequest>> userLanes =
             new Object2ObjectLinkedOpenHashMap<>(2);
     private final ArrayDeque<PodRequest> sharedLane = new ArrayDeque<>(1);
+    private final Queue<PodRequest> backgroundLane = new PriorityQueue<>(4, PROMOTION_ORDER);
     private boolean sharedLaneHasTurn = true;
 
-    /** Adds a new request, or moves a queued one that has become shared. */
     void addRequest(PodRequest request) {
-        if (request.shared) {
+        if (request.background) {
+            backgroundLane.add(request);
+        } else if (request.shared) {
             sharedLane.add(request);
         } else {
             userLanes.computeIfAbsent(request.user, user -> new ArrayDeque<>(4)).add(request);
         }
     }
 
+    /** Records that the queued {@code request} serves several users. */
+    void shareRequest(PodRequest request) {
+        request.shared = true;
+        if (!request.background) {
+            addRequest(request);
+        }
+    }
+
+    void promoteRequest(PodRequest request) {
+        request.background = false;
+        addRequest(request);
+    }
+
+    /** Promotes the background requests that are due, and returns when the next one is. */
+    long promoteDueRequests(long nowNanos) {
+        for (PodRequest request = peekBackground(); request != null; request = peekBackground()) {
+            if (request.promotionNanos > nowNanos) {
+                return request.promotionNanos;
+            }
+            promoteRequest(request);
+        }
+        return Long.MAX_VALUE;
+    }
+
     boolean isEmpty() {
-        return peekShared() == null && !hasUserRequests();
+        return !hasForegroundRequests() && peekBackground() == null;
+    }
+
+    boolean hasForegroundRequests() {
+        return peekShared() != null || hasUserRequests();
     }
 
     /** Returns an upper bound, which is exact after {@link #listRequests}. */
@@ -41,17 +79,21 @@ final class FairQueue {
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
         return sharedLane.size()
+                + backgroundLane.size()
                 + userLanes.values().stream().mapToInt(ArrayDeque::size).sum();
     }
 
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */
     boolean isNextPaced() {
-        PodRequest next = peekShared();
+        PodRequest next = hasForegroundRequests() ? peekShared() : peekBackground();
         return next != null && next.paced && !hasUserRequests();
     }
 
-    /** Removes the request whose turn it is from this non-empty queue. */
+    /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
     PodRequest removeNext() {
+        if (!hasForegroundRequests()) {
+            return backgroundLane.remove();
+        }
         boolean takeShared = !hasUserRequests() || sharedLaneHasTurn;
         if (takeShared && peekShared() != null) {
             sharedLaneHasTurn = false;
@@ -76,6 +118,8 @@ final class FairQueue {
                 turns.add(lane);
             }
         }
+        backgroundLane.removeIf(FairQueue::hasLeftBackgroundLane);
+        requests.addAll(backgroundLane);
         return requests;
     }
 
@@ -84,6 +128,13 @@ final class FairQueue {
             sharedLane.remove();
         }
         return sharedLane.peek();
+    }
+
+    private @Nullable PodRequest peekBackground() {
+        while (!backgroundLane.isEmpty() && hasLeftBackgroundLane(backgroundLane.element())) {
+            backgroundLane.remove();
+        }
+        return backgroundLane.peek();
     }
 
     private boolean hasUserRequests() {
@@ -98,6 +149,10 @@ final class FairQueue {
             }
         }
         return false;
+    }
+
+    private static boolean hasLeftBackgroundLane(PodRequest request) {
+        return !request.background || request.state != PodRequest.State.QUEUED;
     }
 
     private static boolean hasLeftUserLane(PodRequest request) {

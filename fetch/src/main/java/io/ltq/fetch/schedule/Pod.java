@@ -55,11 +55,20 @@ final class Pod {
     /** Makes a busy pod's documents be looked up in the cache even if the URL history has forgotten them. */
     boolean hasStoredResponse;
 
+    /** Until when background requests get no permit; see {@link PermitReserve}. */
+    long reservedUntilNanos;
+
+    /** The session that has asked for this pod, while there is exactly one. */
+    private @Nullable Requester onlyRequester;
+
+    private boolean hasSeveralRequesters;
+
+    long lastSendNanos;
     long nextPacedNanos;
     long meanResponseNanos = MILLISECONDS.toNanos(100);
     long lastResponseNanos;
 
-    /** The number of requests that were sent after the last response and timed out. */
+    /** The number of requests that were sent after the last response and timed out or were refused. */
     int silentTimeoutCount;
     /** Until when a waiter without a permit is skipped if its fetch timeout is at most {@link #silenceNanos}. */
     long unavailableUntilNanos;
@@ -130,6 +139,17 @@ final class Pod {
     void prefetchState(Prefetcher prefetcher) {
         prefetcher.consumeValue(shard + openExchanges.size() + (requestsByUrl == null ? 0 : requestsByUrl.size()));
         limiter.prefetchState(prefetcher);
+    }
+
+    void recordRequester(Requester requester) {
+        if (!hasSeveralRequesters && !requester.equals(onlyRequester)) {
+            hasSeveralRequesters = onlyRequester != null;
+            onlyRequester = hasSeveralRequesters ? null : requester;
+        }
+    }
+
+    boolean hasSeveralRequesters() {
+        return hasSeveralRequesters;
     }
 
     boolean hasQueuedRequests() {

@@ -132,9 +132,7 @@ final class PodExchange implements Exchange {
     public void onArrivalBounded(long delayNanos) {
         long latestArrivalNanos = scheduler.clock.updateTime() + delayNanos;
         pod.limiter.recordArrival(latestArrivalNanos);
-        if (pod.queue != null) {
-            scheduler.wheel.schedulePod(pod, latestArrivalNanos);
-        }
+        scheduler.onArrivalBounded(pod, latestArrivalNanos);
         if (undiscoveredArrival != null) {
             undiscoveredArrival.recordArrival(latestArrivalNanos);
         }

@@ -33,6 +33,7 @@ final class PodRequest {
     final String user;
     final boolean requiresNewConnection;
     final boolean urgent;
+    final boolean keepsFresh;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
     /** The stale response that this request replaces. */
@@ -45,6 +46,11 @@ final class PodRequest {
     boolean shared;
     /** Whether it repeats a recent request of a contended pod, and so gains waiters while it waits. */
     boolean paced;
+    /** Whether it yields to all other requests, as it does at most until {@link #promotionNanos} on the running clock. */
+    boolean background;
+
+    long promotionNanos;
+
     /** For a hedge, the slow request whose waiters it serves. */
     @Nullable
     PodRequest hedgedRequest;
@@ -62,6 +68,7 @@ final class PodRequest {
         this.stored = stored;
         url = waiter.url;
         urgent = waiter.isUrgent();
+        keepsFresh = waiter.keepsFresh;
         locator = waiter.locator;
         location = waiter.location;
         user = waiter.requester.context.user();

@@ -1,8 +1,11 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PodLoad;
@@ -39,10 +42,12 @@ public final class PodScheduler {
     final ResponseInterpreter interpreter = new ResponseInterpreter();
     final RetryPolicy retries = new RetryPolicy(this);
     final StorageDiscovery discovery = new StorageDiscovery(this);
+    final CacheRefresher refresher = new CacheRefresher(this);
     final WaiterOutcomes outcomes;
     final RequestCoalescer coalescer;
     final StragglerMonitor stragglers;
     private final LoadShedder shedder = new LoadShedder(this);
+    private final PermitReserve reserve;
     private final SendAuthority authority;
     private final WaiterPrefetcher prefetcher;
 
@@ -58,6 +63,7 @@ public final class PodScheduler {
         this.clock = clock;
         this.counters = counters;
         pods = new PodTable(wheel, authority.getMaxInTransitCount());
+        reserve = new PermitReserve(clock);
         outcomes = new WaiterOutcomes(host, clock, counters);
         UrlHistory history = new UrlHistory(clock);
         coalescer = new RequestCoalescer(this, clock, cache, history);
@@ -89,6 +95,7 @@ public final class PodScheduler {
     public void runTimers() {
         wheel.runDuePods(clock.getNanos(), this::servicePod);
         pods.advanceDemandWindow(clock.getNanos());
+        refresher.refreshDueDocuments();
     }
 
     /** Returns whether this scheduler holds the permits of the pod {@code podKey}. */
@@ -109,26 +116,44 @@ public final class PodScheduler {
         return authority.getPermitCount(shard, clock.getMonotonicNanos());
     }
 
-    /** Returns whether a request can take a permit without passing another, and leave {@code reserveCount} free. */
-    boolean canSendAtOnce(Pod pod, int reserveCount) {
+    /** Returns whether {@code request} can take a permit without passing another, and leave {@code spareCount} free. */
+    boolean canSendAtOnce(PodRequest request, int spareCount) {
+        Pod pod = request.pod;
         return pod.queue == null
                 && clock.getNanos() >= pod.pausedUntilNanos
-                && pod.limiter.getFreeCount(getPermitCount(pod.shard), clock.getNanos()) > reserveCount;
+                && countFreePermits(pod, getPermitCount(pod.shard), request.background) > spareCount;
     }
 
     void sendRequest(PodRequest request) {
         PodExchange exchange = new PodExchange(this, request);
         request.pod.limiter.reservePermit();
+        request.pod.lastSendNanos = clock.getNanos();
         request.state = State.RESERVED;
         host.sendExchange(exchange);
+    }
+
+    /** An arrival lets another request be in transit, which is of no use to those that wait for the reserve. */
+    void onArrivalBounded(Pod pod, long latestArrivalNanos) {
+        if (pod.queue != null && (!reserve.isActive() || pod.queue.hasForegroundRequests())) {
+            wheel.schedulePod(pod, latestArrivalNanos);
+        }
     }
 
     void onWaiterJoined(PodRequest request, Waiter waiter) {
         if (request.state == State.QUEUED) {
             waiter.setFaultDelayed(request.pod.faultDelayed, clock.getMonotonicNanos());
+            if (request.background && waiter.priority != FetchPriority.BACKGROUND) {
+                requireNonNull(request.pod.queue).promoteRequest(request);
+                wheel.schedulePod(request.pod, clock.getNanos());
+            }
         } else {
             request.pod.openExchanges.forEach(stragglers::scheduleCheck);
         }
+    }
+
+    private int countFreePermits(Pod pod, int permitCount, boolean isBackground) {
+        return pod.limiter.getFreeCount(
+                isBackground ? reserve.getBackgroundPermitCount(pod, permitCount) : permitCount, clock.getNanos());
     }
 
     private void submitWithToken(Waiter waiter, CompletableFuture<AccessToken> token) {
@@ -147,20 +172,28 @@ public final class PodScheduler {
                 ? pods.getOrCreatePod(location.podKey(), location.shard())
                 : discovery.getOrCreatePod(waiter.url, location);
         pods.recordDemand(pod);
+        reserve.recordDemand(pod, waiter);
         PodRequest request = coalescer.attachWaiter(pod, waiter, token);
         if (request == null) {
             return;
         }
-        if (!request.paced && canSendAtOnce(pod, 0)) {
+        reserve.classifyRequest(request, waiter);
+        if (!request.paced && canSendAtOnce(request, 0)) {
             sendRequest(request);
-            return;
+        } else {
+            enqueueRequest(request, waiter);
         }
+    }
+
+    private void enqueueRequest(PodRequest request, Waiter waiter) {
+        Pod pod = request.pod;
+        reserve.recordDelay(pod, waiter);
         waiter.setFaultDelayed(pod.faultDelayed, clock.getMonotonicNanos());
-        if (pod.queue != null) {
+        if (pod.queue != null && (pod.faultDelayed || pod.queue.hasForegroundRequests() || request.background)) {
             pod.queue.addRequest(request);
             wheel.schedulePod(pod, clock.getNanos());
         } else {
-            FairQueue queue = new FairQueue();
+            FairQueue queue = requireNonNullElseGet(pod.queue, FairQueue::new);
             queue.addRequest(request);
             pod.queue = queue;
             pod.nextSheddingNanos = clock.getNanos() + LoadShedder.FIRST_REVIEW_NANOS;
@@ -191,8 +224,12 @@ public final class PodScheduler {
         if (pod.faultDelayed && permitCount > 0) {
             shedder.skipIfUnavailable(pod, queue, nowNanos);
         }
-        long nextSendNanos = sendQueuedRequests(pod, queue, awaitsResponse ? 0 : permitCount);
-        if (nowNanos >= pod.nextSheddingNanos) {
+        long nextPromotionNanos = queue.promoteDueRequests(nowNanos);
+        long nextSendNanos =
+                Math.min(nextPromotionNanos, sendQueuedRequests(pod, queue, awaitsResponse ? 0 : permitCount));
+        if (!pod.faultDelayed && !queue.hasForegroundRequests()) {
+            pod.nextSheddingNanos = nowNanos + LoadShedder.FIRST_REVIEW_NANOS;
+        } else if (nowNanos >= pod.nextSheddingNanos) {
             pods.markHot(pod);
         }
         boolean faultDelayed = awaitsResponse || permitCount < MIN_REGULAR_PERMIT_COUNT;
@@ -224,7 +261,7 @@ public final class PodScheduler {
         if (nowNanos < pod.pausedUntilNanos) {
             return pod.pausedUntilNanos;
         }
-        while (pod.limiter.getFreeCount(permitCount, nowNanos) > 0 && !queue.isEmpty()) {
+        while (countFreePermits(pod, permitCount, !queue.hasForegroundRequests()) > 0 && !queue.isEmpty()) {
             if (queue.isNextPaced()) {
                 if (nowNanos < pod.nextPacedNanos) {
                     return pod.nextPacedNanos;
@@ -239,7 +276,8 @@ public final class PodScheduler {
                 coalescer.endRequest(request, outcomes::discardWaiter);
             }
         }
-        return pod.limiter.getNextReleaseNanos(nowNanos);
+        long releaseNanos = pod.limiter.getNextReleaseNanos(nowNanos);
+        return pod.reservedUntilNanos > nowNanos ? Math.min(pod.reservedUntilNanos, releaseNanos) : releaseNanos;
     }
 
     /** Returns the waiters of a shard that has moved, and now and then drops those of closed sessions. */

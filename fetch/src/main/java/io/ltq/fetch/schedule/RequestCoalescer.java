@@ -45,9 +45,10 @@ final class RequestCoalescer {
     @Nullable
     PodRequest attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
-        PodResponse storedAnonymous = pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS)
-                ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS)
-                : null;
+        PodResponse storedAnonymous =
+                waiter.keepsFresh || pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS)
+                        ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS)
+                        : null;
         PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope)
                 ? cache.findResponse(waiter.url, waiter.scope)
                 : null;
@@ -80,7 +81,7 @@ final class RequestCoalescer {
         PodRequest other = removeRequest(request);
         request.removeAllWaiters(waiter -> {
             if (canServe(response, waiter)) {
-                scheduler.outcomes.completeWaiter(waiter, response.result());
+                serveWaiter(waiter, response);
             } else {
                 waiter.requiresCredential = true;
                 scheduler.outcomes.resubmitWaiter(waiter);
@@ -88,10 +89,7 @@ final class RequestCoalescer {
         });
         while (conclusive && other != null) {
             PodRequest next = other.nextForUrl;
-            removeWaiters(
-                    other,
-                    waiter -> canServe(response, waiter),
-                    waiter -> scheduler.outcomes.completeWaiter(waiter, response.result()));
+            removeWaiters(other, waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
             other = next;
         }
     }
@@ -120,6 +118,13 @@ final class RequestCoalescer {
         return response.canServe(waiter.scope, waiter.requester.context, clock.getMonotonicNanos());
     }
 
+    private void serveWaiter(Waiter waiter, PodResponse response) {
+        if (waiter.priority.isNearSeed()) {
+            scheduler.refresher.recordUse(waiter.url, response);
+        }
+        scheduler.outcomes.completeWaiter(waiter, response.result());
+    }
+
     private boolean tryServeStored(Waiter waiter, @Nullable PodResponse stored) {
         if (stored == null) {
             return false;
@@ -129,7 +134,7 @@ final class RequestCoalescer {
             return false;
         }
         scheduler.counters.addCount(FetchCounter.CACHE_HITS, 1);
-        scheduler.outcomes.completeWaiter(waiter, stored.result());
+        serveWaiter(waiter, stored);
         return true;
     }
 
@@ -151,8 +156,7 @@ final class RequestCoalescer {
         if (scope.isAnonymous() && !joined.user.equals(waiter.requester.context.user())) {
             pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
             if (joined.state == State.QUEUED && !joined.shared) {
-                joined.shared = true;
-                requireNonNull(pod.queue).addRequest(joined);
+                requireNonNull(pod.queue).shareRequest(joined);
             }
         }
         scheduler.onWaiterJoined(joined, waiter);
@@ -187,8 +191,12 @@ final class RequestCoalescer {
 
     /** Returns whether {@code response} was stored. */
     private boolean updateCache(PodRequest request, PodResponse response) {
+        boolean keptFresh = request.keepsFresh
+                && response.canStandIn()
+                && response.directives().lifetimeSeconds() > 0;
         boolean admitted = response.directives().storable()
-                && (history.predictsReuse(request.url, response)
+                && (keptFresh
+                        || history.predictsReuse(request.url, response)
                         || scheduler.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND);
         if (admitted) {
             cache.storeResponse(request.url, response);

@@ -74,7 +74,10 @@ final class RetryPolicy {
             }
             case BLOCKED_ADDRESS -> failWaiters(request, Reason.BLOCKED_ADDRESS);
             case CONNECT_TIMEOUT -> failWaiters(request, Reason.TIMEOUT);
-            case UNREACHABLE -> failWaiters(request, Reason.UNREACHABLE);
+            case UNREACHABLE -> {
+                scheduler.stragglers.recordUnreachable(request.pod);
+                failWaiters(request, Reason.UNREACHABLE);
+            }
             case MALFORMED_RESPONSE -> failWaiters(request, Reason.HTTP_ERROR);
             case TOO_LARGE -> failWaiters(request, Reason.TOO_LARGE);
         }

@@ -6,7 +6,6 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
-import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -166,7 +165,6 @@ final class StorageDiscovery {
                 listener.onResult(requestId, result);
             }
         };
-        scheduler.counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
         scheduler.host.resubmitWaiter(new Waiter(
                 new Requester(context, null, unlessRelocated, null), 0, url, cause.locator, FetchPriority.NORMAL));
         return true;

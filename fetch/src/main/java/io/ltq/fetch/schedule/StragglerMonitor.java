@@ -60,6 +60,15 @@ final class StragglerMonitor {
         }
     }
 
+    /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
+    void recordUnreachable(Pod pod) {
+        if (++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
+            pod.silenceNanos = Long.MAX_VALUE;
+            pod.unavailableUntilNanos = scheduler.clock.getNanos() + UNAVAILABLE_NANOS;
+            pod.evidenceExpiryNanos = scheduler.clock.getMonotonicNanos() + UNAVAILABLE_NANOS;
+        }
+    }
+
     private void checkExchange(PodExchange exchange, long nowNanos) {
         PodRequest request = exchange.request;
         long ageNanos = nowNanos - exchange.startNanos;
@@ -79,7 +88,7 @@ final class StragglerMonitor {
         }
         if (awaitsHedge(exchange) && ageNanos >= hedgeDelayNanos) {
             exchange.hedged = true;
-            if (scheduler.canSendAtOnce(request.pod, HEDGE_RESERVE_PERMITS)) {
+            if (scheduler.canSendAtOnce(request, HEDGE_RESERVE_PERMITS)) {
                 scheduler.counters.addCount(FetchCounter.HEDGES, 1);
                 scheduler.sendRequest(request.createHedge());
             }

@@ -37,6 +37,9 @@ public final class Waiter {
     /** Whether {@link #url} is spelled as it was requested, so that it is the document's base IRI. */
     boolean hasRequestedSpelling;
 
+    /** Whether the document is one that {@link CacheRefresher} keeps in the cache if it is public. */
+    boolean keepsFresh;
+
     int retryCount;
     boolean faultDelayed;
     /** Set once an anonymous response could not stand in for the credential. */
@@ -47,6 +50,7 @@ public final class Waiter {
 
     public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, FetchPriority priority) {
         this.priority = priority;
+        keepsFresh = priority.isNearSeed();
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;

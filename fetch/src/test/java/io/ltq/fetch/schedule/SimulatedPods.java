@@ -84,6 +84,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int maxNetworkDelayMs;
     int fetchTimeoutMs = 3000;
     int maxAgeSeconds = 60;
+    FetchPriority priority = FetchPriority.NORMAL;
     long nowMs;
 
     private final RunningClock clock = new RunningClock(this);
@@ -139,8 +140,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             demand.user = user;
             demand.startMs = nowMs;
             demand.requester = requester;
-            resubmitWaiter(new Waiter(
-                    requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator, FetchPriority.NORMAL));
+            resubmitWaiter(
+                    new Waiter(requester, index, DocumentUrl.parse(ORIGIN + paths.get(index)), locator, priority));
         }
         return demands;
     }

@@ -81,10 +81,13 @@ public final class World implements PodContent {
         return getUrl(DocumentKind.REDIRECT_LOOP.createKey(pod, 0));
     }
 
+    public boolean isPost(long document) {
+        return DocumentKind.of(document) == DocumentKind.POST && !DocumentKind.isAlias(document);
+    }
+
     /** Returns whether {@code document} is a post that mentions the city of {@code viewer}. */
     public boolean isMatchingPost(long document, int viewer, long epochMillis) {
-        return DocumentKind.of(document) == DocumentKind.POST
-                && !DocumentKind.isAlias(document)
+        return isPost(document)
                 && graph.getMentionedCity(document, settings.getRevision(epochMillis)) == graph.getHomeCity(viewer);
     }
 

@@ -1,0 +1,149 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.cache.CacheDirectives;
+import io.ltq.fetch.cache.PodResponse;
+import io.ltq.fetch.pod.DocumentUrl;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Keeps the public documents near the seeds of recent queries fresh in the cache. Many links wait behind such a
+ * document, so a hit shortens a whole query by a round trip, and leaves a permit to those links. See
+ * journal/cache-refresh.md.
+ *
+ * <p>Invariant: refreshes are anonymous background requests, and at most a fixed share of the current demand. A
+ * document whose refresh would exceed that share, or fails, is forgotten. Confined to the scheduler's event loop.
+ */
+final class CacheRefresher {
+    private static final int DEMAND_PER_REFRESH = 40;
+    private static final int MAX_DOCUMENT_COUNT = 50_000;
+
+    /** For how long after its last use a document is refreshed. */
+    private static final long RETENTION_NANOS = MINUTES.toNanos(4);
+
+    private static final long MIN_LIFETIME_NANOS = SECONDS.toNanos(5);
+
+    /** An older response serves no query with default settings. */
+    private static final long MAX_LIFETIME_NANOS = SECONDS.toNanos(QueryRequest.DEFAULT_MAX_AGE_SECONDS);
+
+    /** How long before a response expires its refresh begins. */
+    private static final long LEAD_TIME_NANOS = MILLISECONDS.toNanos(500);
+
+    /** Times are on the running clock. */
+    private static final class Entry {
+        final DocumentUrl url;
+        long lastUseNanos;
+        long dueNanos;
+
+        Entry(DocumentUrl url) {
+            this.url = url;
+        }
+    }
+
+    private final PodScheduler scheduler;
+    private final Map<String, Entry> entriesByUrl = new HashMap<>();
+
+    /** The entries whose refresh is not in progress. */
+    private final Queue<Entry> scheduledEntries =
+            new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueNanos));
+
+    /** Thread-safe, because a waiter may be passed to another event loop. */
+    private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
+
+    private long currentSecond;
+    private int refreshCountInSecond;
+
+    CacheRefresher(PodScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Records that {@code response} has served a request near a seed. */
+    void recordUse(DocumentUrl url, PodResponse response) {
+        CacheDirectives directives = response.directives();
+        if (!(response.result() instanceof FetchResult.Fetched fetched)
+                || !(response.canStandIn() || (directives.declaredPublic() && directives.shareable()))
+                || SECONDS.toNanos(directives.lifetimeSeconds()) < MIN_LIFETIME_NANOS) {
+            return;
+        }
+        Entry entry = entriesByUrl.get(url.text());
+        if (entry == null) {
+            if (entriesByUrl.size() == MAX_DOCUMENT_COUNT) {
+                return;
+            }
+            entry = new Entry(url);
+            entriesByUrl.put(url.text(), entry);
+            scheduleRefresh(entry, fetched);
+        }
+        entry.lastUseNanos = scheduler.clock.getNanos();
+    }
+
+    void refreshDueDocuments() {
+        for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
+            completion.run();
+        }
+        long nowNanos = scheduler.clock.getNanos();
+        if (nowNanos / SECONDS.toNanos(1) != currentSecond) {
+            currentSecond = nowNanos / SECONDS.toNanos(1);
+            refreshCountInSecond = 0;
+        }
+        while (!scheduledEntries.isEmpty() && scheduledEntries.element().dueNanos <= nowNanos) {
+            Entry entry = scheduledEntries.remove();
+            if (nowNanos - entry.lastUseNanos < RETENTION_NANOS
+                    && refreshCountInSecond < scheduler.getDemandPerSecond() / DEMAND_PER_REFRESH) {
+                refreshCountInSecond++;
+                startRefresh(entry);
+            } else {
+                removeEntry(entry);
+            }
+        }
+    }
+
+    /** A response to a credential has no shared lifetime, so its anonymous version is due at once. */
+    private void scheduleRefresh(Entry entry, FetchResult.Fetched fetched) {
+        long ageNanos = scheduler.clock.getMonotonicNanos() - fetched.sentAtNanos();
+        long remainingNanos = Math.min(fetched.sharedLifetimeNanos(), MAX_LIFETIME_NANOS) - ageNanos;
+        entry.dueNanos = scheduler.clock.getNanos() + remainingNanos - LEAD_TIME_NANOS;
+        scheduledEntries.add(entry);
+    }
+
+    private void startRefresh(Entry entry) {
+        long nowNanos = scheduler.clock.getMonotonicNanos();
+        long deadlineNanos = nowNanos + MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
+        FetchContext context =
+                new FetchContext("", null, nowNanos, deadlineNanos, QueryRequest.DEFAULT_FETCH_TIMEOUT_MS, 0);
+        Requester requester = new Requester(
+                context,
+                null,
+                (requestId, result) -> completions.add(() -> finishRefresh(entry, result)),
+                requestId -> completions.add(() -> removeEntry(entry)));
+        Waiter waiter = new Waiter(requester, 0, entry.url, scheduler.host.getLocator(), FetchPriority.BACKGROUND);
+        waiter.keepsFresh = true;
+        scheduler.counters.addCount(FetchCounter.REFRESHES, 1);
+        scheduler.host.resubmitWaiter(waiter);
+    }
+
+    private void finishRefresh(Entry entry, FetchResult result) {
+        if (result instanceof FetchResult.Fetched fetched && fetched.sharedLifetimeNanos() >= MIN_LIFETIME_NANOS) {
+            scheduleRefresh(entry, fetched);
+        } else {
+            removeEntry(entry);
+        }
+    }
+
+    private void removeEntry(Entry entry) {
+        entriesByUrl.remove(entry.url.text());
+    }
+}

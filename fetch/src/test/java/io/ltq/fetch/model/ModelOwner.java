@@ -1,0 +1,154 @@
+package io.ltq.fetch.model;
+
+import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.http.Body;
+import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.Failure;
+import io.ltq.fetch.http.HeaderField;
+import io.ltq.fetch.http.ResponseHead;
+import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.PodLocator;
+import io.ltq.fetch.schedule.PodScheduler;
+import io.ltq.fetch.schedule.SchedulerHost;
+import io.ltq.fetch.schedule.Waiter;
+import io.ltq.simulator.content.PodContent;
+import io.ltq.simulator.content.Response;
+import io.ltq.simulator.world.World;
+import java.time.Duration;
+
+/** One event loop of an owner: the real scheduler, whose requests the world answers without a network. */
+final class ModelOwner implements SchedulerHost {
+    /** Queries take their links from the world, so only the size of a body matters, to the cache. */
+    private static final Body BODY = Body.of(new byte[1064]);
+
+    /** That of a cluster node with default settings. */
+    private static final SendAuthority AUTHORITY = new SendAuthority() {
+        @Override
+        public int getPermitCount(int shard, long nowNanos) {
+            return POD_PERMIT_COUNT;
+        }
+
+        @Override
+        public int getMaxInTransitCount() {
+            return 7;
+        }
+    };
+
+    final EventQueue events;
+    final FetchCounters counters = new FetchCounters();
+
+    private final World world;
+    private final PodLocator locator;
+    private final RunningClock clock;
+    private final PodScheduler scheduler;
+    private final Response response = new Response();
+
+    ModelOwner(World world, PodLocator locator, ResponseCache cache, ModelClock time) {
+        this.world = world;
+        this.locator = locator;
+        events = new EventQueue(time);
+        clock = new RunningClock(time);
+        scheduler = new PodScheduler(this, AUTHORITY, cache, clock, counters, Duration.ZERO);
+    }
+
+    void runTick() {
+        clock.beginTick();
+        scheduler.runTimers();
+        events.runDueEvents();
+    }
+
+    void submitWaiter(Waiter waiter, int delayMillis) {
+        events.addEvent(delayMillis, () -> scheduler.submitWaiter(waiter));
+    }
+
+    @Override
+    public PodLocator getLocator() {
+        return locator;
+    }
+
+    @Override
+    public void resubmitWaiter(Waiter waiter) {
+        submitWaiter(waiter, 0);
+    }
+
+    @Override
+    public void sendExchange(Exchange exchange) {
+        events.addEvent(0, new ModelTransfer(exchange)::sendRequest);
+    }
+
+    private final class ModelTransfer implements Exchange.Handle {
+        private final Exchange exchange;
+        private long sentNanos;
+        private boolean ended;
+
+        ModelTransfer(Exchange exchange) {
+            this.exchange = exchange;
+        }
+
+        void sendRequest() {
+            if (exchange.beginWrite(this) != Exchange.WriteDecision.WRITE) {
+                return;
+            }
+            exchange.endWrite();
+            sentNanos = clock.getNanos();
+            DocumentUrl url = exchange.getUrl();
+            long document = world.resolvePath(url.text().substring(url.pathStart()));
+            switch (world.getHealth(PodContent.getPod(document), clock.getEpochMillis())) {
+                case WORKING -> events.addEvent(world.getDelayMillis(document), () -> deliverResponse(document));
+                case UNREACHABLE, TRUNCATING -> {
+                    cancelExchange();
+                    exchange.onFailure(Failure.UNREACHABLE);
+                }
+                case STALLED, TRICKLING -> {}
+            }
+        }
+
+        @Override
+        public boolean isReceived() {
+            return ended;
+        }
+
+        @Override
+        public boolean hasTimedOut(long timeoutNanos) {
+            return clock.getNanos() - sentNanos >= timeoutNanos;
+        }
+
+        @Override
+        public void cancelExchange() {
+            ended = true;
+            exchange.onArrivalBounded(SendAuthority.FORWARDING_BOUND_NANOS);
+        }
+
+        private void deliverResponse(long document) {
+            ended = true;
+            world.renderResponse(document, findViewer(), clock.getEpochMillis(), response);
+            ResponseHead head = new ResponseHead(response.getStatus());
+            head.addField("content-type", response.getContentType());
+            head.addField("vary", "Authorization");
+            if (response.isPublic()) {
+                head.addField("wac-allow", "public=\"read\"");
+            }
+            if (response.getCacheControl() != null) {
+                head.addField("cache-control", response.getCacheControl());
+            }
+            if (response.getLocation() != null) {
+                head.addField("location", response.getLocation());
+            }
+            exchange.onArrivalBounded(0);
+            exchange.onComplete(exchange.onHead(head) ? BODY : null);
+        }
+
+        /** A bearer token is the number of its viewer. */
+        private int findViewer() {
+            for (HeaderField field : exchange.getHeaderFields()) {
+                if (field.getName() == HeaderField.Name.AUTHORIZATION) {
+                    return Integer.parseInt(field.getValue().substring("Bearer ".length()));
+                }
+            }
+            return PodContent.ANONYMOUS;
+        }
+    }
+}
