@@ -19,7 +19,6 @@ import io.ltq.engine.traversal.graph.DocumentTable;
  */
 final class QueryPipeline {
     private static final int STEPS_PER_ROUND = 2048;
-    private static final int REQUESTS_PER_BATCH = 1024;
 
     private enum Phase {
         /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
@@ -219,17 +218,15 @@ final class QueryPipeline {
     }
 
     private boolean sendRequests() {
-        int requestCount = traversal.sendRequests(REQUESTS_PER_BATCH);
-        if (requestCount > 0) {
-            timings.finishActivity(QueryTimings.Activity.REQUESTS);
-        }
+        boolean hasUnsentRequests = traversal.sendRequests();
+        timings.finishActivity(QueryTimings.Activity.REQUESTS);
         if (traversal.getOpenRequestCount() > 0 || traversal.hasWork()) {
             context.scheduler().wakeUpAt(baseDeadlineNanos + engineDelayNanos);
         } else {
             // The rule is exhausted, or any document that remains is beyond the budget.
             stopFetching(Reason.MAX_DOCUMENTS);
         }
-        return requestCount == REQUESTS_PER_BATCH;
+        return hasUnsentRequests;
     }
 
     private boolean isPastDeadline() {

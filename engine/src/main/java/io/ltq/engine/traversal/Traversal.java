@@ -4,6 +4,7 @@ import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.traversal.frontier.Frontier;
 import io.ltq.engine.traversal.graph.Derivations;
 import io.ltq.engine.traversal.graph.Document;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * invariant also holds after a deadline, a cancel or a LIMIT.
  */
 public final class Traversal {
+    private static final int REQUESTS_PER_BATCH = 1024;
+    private static final int BACKGROUND_REQUESTS_PER_BATCH = 512;
+
     private final Evaluator evaluator;
     private final Frontier frontier;
     private final DocumentTable documents;
@@ -45,6 +49,7 @@ public final class Traversal {
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
     private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
     private final Queue<Document> restorableDocuments = new ArrayDeque<>();
+    private final Queue<Document> unsentBackgroundDocuments = new ArrayDeque<>();
 
     /** The outcomes of the requested and the unrequested documents that had none at the stop. */
     private record StopOutcomes(DocumentOutcome requested, DocumentOutcome unrequested) {}
@@ -97,22 +102,25 @@ public final class Traversal {
     }
 
     /**
-     * Sends at most {@code maxCount} requests as one batch and returns their number. It sends none while a document's
-     * links are only partly extracted, because the frontier does not know yet whether that document is a hub.
+     * Sends a batch of requests and returns whether more may be ready. It sends none while a document's links are only
+     * partly extracted, because the frontier does not know yet whether that document is a hub. Background requests wait
+     * until the responses to the others are processed.
      */
-    public int sendRequests(int maxCount) {
-        int requestCount = 0;
-        for (; requestCount < maxCount && !extractor.hasWork(); requestCount++) {
-            Document document = frontier.openRequest();
-            if (document == null) {
-                break;
-            }
-            loader.requestDocument(document.getIndex(), document.getUrlTerm(), prioritizer.choosePriority(document));
+    public boolean sendRequests() {
+        int openedCount = 0;
+        while (openedCount < REQUESTS_PER_BATCH && !extractor.hasWork() && openNextRequest()) {
+            openedCount++;
         }
-        if (requestCount > 0) {
+        int backgroundCount = loader.hasForegroundResults()
+                ? 0
+                : Math.min(unsentBackgroundDocuments.size(), BACKGROUND_REQUESTS_PER_BATCH);
+        for (int count = 0; count < backgroundCount; count++) {
+            requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND);
+        }
+        if (openedCount + backgroundCount > 0) {
             loader.flushRequests();
         }
-        return requestCount;
+        return openedCount == REQUESTS_PER_BATCH || !unsentBackgroundDocuments.isEmpty();
     }
 
     /** Reports that the evaluator has no work, so that it can tell which of the links found so far may add rows. */
@@ -169,6 +177,24 @@ public final class Traversal {
     public void close() {
         stopFetching(Reason.CANCELLED);
         loader.releasePermit();
+    }
+
+    private boolean openNextRequest() {
+        Document document = frontier.openRequest();
+        if (document == null) {
+            return false;
+        }
+        FetchPriority priority = prioritizer.choosePriority(document);
+        if (priority == FetchPriority.BACKGROUND) {
+            unsentBackgroundDocuments.add(document);
+        } else {
+            requestDocument(document, priority);
+        }
+        return true;
+    }
+
+    private void requestDocument(Document document, FetchPriority priority) {
+        loader.requestDocument(document.getIndex(), document.getUrlTerm(), priority);
     }
 
     private boolean isProcessingDocument() {

@@ -65,6 +65,18 @@ class RequestPriorityTest {
     }
 
     @Test
+    void processesForegroundResponseBeforeEarlierBackgroundResponses() {
+        web.putTurtle("rome-like", "<rome-like> :by <rome-liker> .");
+        web.putTurtle("oslo-like", "<oslo-like> :by <oslo-liker> .");
+        // Both likes arrive in the same millisecond, the background one first.
+        web.setDelayMillis(path -> path.equals("oslo") || path.equals("rome-like") ? 20 : 10);
+
+        simulation.runQuery("SELECT * { " + MATCHING_POSTS + "OPTIONAL { ?post :like/:by/:name ?name } }");
+
+        assertThat(web.getRequestedPaths()).containsSubsequence("rome-like", "oslo-like", "oslo-liker", "rome-liker");
+    }
+
+    @Test
     void distinguishesFirstRequestsAndDocumentsNearSeed() {
         web.putTurtle("seed", "<seed> :next <list> .");
         web.putTurtle(

@@ -15,6 +15,7 @@ import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
@@ -37,6 +38,9 @@ public final class DocumentLoader {
     private static final int MAX_BATCH_BYTES = 64 * 1024;
     private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
 
+    /** Marks the id of a background request, so that any thread can choose the queue for its result. */
+    private static final int BACKGROUND_ID_OFFSET = 1 << 30;
+
     /** A body that waits for its index or a context. */
     private record IndexRequest(int documentIndex, SourceDocument source, DocumentOutcome.Read outcome) {}
 
@@ -46,7 +50,8 @@ public final class DocumentLoader {
     private final LoadListener listener;
     private final CompletionQueue completions;
     private final FetchSession session;
-    private final ResultQueue results;
+    private final ResultQueue foregroundResults;
+    private final ResultQueue backgroundResults;
     private final BatchParser parser;
     private final ContextLoader contexts;
     private final IndexedDocumentReader indexReader;
@@ -68,10 +73,15 @@ public final class DocumentLoader {
         user = context.user();
         PredicateFilter filter = projection.createFilter();
         parser = new BatchParser(new DocumentParser(dictionary, filter), listener);
-        results = new ResultQueue(wakeUpAction);
+        foregroundResults = new ResultQueue(wakeUpAction);
+        backgroundResults = new ResultQueue(wakeUpAction);
         completions = new CompletionQueue(wakeUpAction);
         indexReader = new IndexedDocumentReader(projection, resources, completions, listener, this::releaseIndex);
-        session = resources.fetcher().openSession(context.withPredicates(filter.getPredicates()), results);
+        session = resources
+                .fetcher()
+                .openSession(
+                        context.withPredicates(filter.getPredicates()),
+                        createListener(foregroundResults, backgroundResults));
         contexts = new ContextLoader(session);
     }
 
@@ -79,7 +89,8 @@ public final class DocumentLoader {
     public void requestDocument(int documentIndex, int urlTerm, FetchPriority priority) {
         urlTermsByDocumentIndex = IntArrays.grow(urlTermsByDocumentIndex, documentIndex + 1);
         urlTermsByDocumentIndex[documentIndex] = urlTerm;
-        session.requestDocument(documentIndex, decodeUrl(documentIndex), priority);
+        int requestId = priority == FetchPriority.BACKGROUND ? BACKGROUND_ID_OFFSET + documentIndex : documentIndex;
+        session.requestDocument(requestId, decodeUrl(documentIndex), priority);
     }
 
     public void flushRequests() {
@@ -91,7 +102,14 @@ public final class DocumentLoader {
     }
 
     public boolean hasWork() {
-        return results.hasResults() || completions.hasTask() || indexReader.hasWork();
+        return hasForegroundResults()
+                || backgroundResults.hasResults()
+                || completions.hasTask()
+                || indexReader.hasWork();
+    }
+
+    public boolean hasForegroundResults() {
+        return foregroundResults.hasResults();
     }
 
     /** Handles some responses or part of a large document, and returns the cost in steps. Requires {@link #hasWork}. */
@@ -100,7 +118,8 @@ public final class DocumentLoader {
             completions.runTask();
             return STEPS_PER_RESULT;
         }
-        return results.hasResults() ? acceptResults() : STEPS_PER_RESULT + indexReader.copyTriples();
+        ResultQueue results = hasForegroundResults() ? foregroundResults : backgroundResults;
+        return results.hasResults() ? acceptResults(results) : STEPS_PER_RESULT + indexReader.copyTriples();
     }
 
     /** Returns the time by which the engine itself, through a fault or its memory limit, has delayed the query. */
@@ -118,7 +137,8 @@ public final class DocumentLoader {
 
     /** Withdraws the open requests. The listener receives nothing more. */
     public void stopLoading() {
-        results.close();
+        foregroundResults.close();
+        backgroundResults.close();
         completions.close();
         indexReader.discardCopies();
         heldIndexes.values().forEach(SharedIndex::releaseIndex);
@@ -131,9 +151,20 @@ public final class DocumentLoader {
         indexReader.releasePermit();
     }
 
-    private int acceptResults() {
+    /** Static, because an open request keeps the listener reachable after the query has released its memory. */
+    private static FetchListener createListener(ResultQueue foregroundResults, ResultQueue backgroundResults) {
+        return (requestId, result) -> {
+            if (requestId < BACKGROUND_ID_OFFSET) {
+                foregroundResults.onResult(requestId, result);
+            } else {
+                backgroundResults.onResult(requestId - BACKGROUND_ID_OFFSET, result);
+            }
+        };
+    }
+
+    private int acceptResults(ResultQueue results) {
         int maxCount = Math.min(results.acquireResults(), MAX_BATCH_RESULTS);
-        prefetchResults(maxCount);
+        prefetchResults(results, maxCount);
         int count = 0;
         for (; count < maxCount && parser.getByteCount() < MAX_BATCH_BYTES; count++) {
             acceptResult(results.peekRequestId(0), results.removeResult());
@@ -144,7 +175,7 @@ public final class DocumentLoader {
     }
 
     /** Overlaps the cache misses of {@code count} results. The shorter a loop, the more of them are in flight. */
-    private void prefetchResults(int count) {
+    private void prefetchResults(ResultQueue results, int count) {
         for (int index = 0; index < count; index++) {
             int requestId = results.peekRequestId(index);
             if (requestId >= 0) {
