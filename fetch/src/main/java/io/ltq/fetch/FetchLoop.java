@@ -185,22 +185,30 @@ final class FetchLoop implements SchedulerHost {
         if (waiter.markCounted()) {
             counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
         }
-        boolean relocated = waiter.updateLocation(router.getLocator());
-        FetchLoop home = router.getLoops().get(router.getHomeIndex(waiter));
-        FetchLoop hashed = router.getLoops().get(router.getHashIndex(waiter));
-        PodLocation location = waiter.getLocation();
-        if (relocated) {
-            home.resubmitWaiter(waiter);
-        } else if (equals(home)
-                && location.matchedPattern()
-                && location.originIndex() >= 0
-                && dominantOrigins.recordDemand(location.rules().origin(), clock.getNanos())
-                && !equals(hashed)
-                && !scheduler.containsPod(location.podKey())) {
-            hashed.resubmitWaiter(waiter);
-        } else {
-            scheduler.submitWaiter(waiter);
+        if (waiter.updateLocation(router.getLocator())) {
+            getHomeLoop(waiter).resubmitWaiter(waiter);
+            return;
         }
+        FetchLoop target = router.isRoutedByOrigin(waiter) ? spreadDominantOrigin(waiter) : this;
+        if (equals(target)) {
+            scheduler.submitWaiter(waiter);
+        } else {
+            target.resubmitWaiter(waiter);
+        }
+    }
+
+    /** Counts the demand for the origin of {@code waiter}, and returns the loop that is to hold its pod's state. */
+    private FetchLoop spreadDominantOrigin(Waiter waiter) {
+        PodLocation location = waiter.getLocation();
+        boolean spread = equals(getHomeLoop(waiter))
+                && location.matchedPattern()
+                && dominantOrigins.recordDemand(location.rules().origin(), clock.getNanos())
+                && !scheduler.containsPod(location.podKey());
+        return spread ? router.getLoops().get(router.getHashIndex(waiter)) : this;
+    }
+
+    private FetchLoop getHomeLoop(Waiter waiter) {
+        return router.getLoops().get(router.getHomeIndex(waiter));
     }
 
     private void runTick() {

@@ -55,11 +55,13 @@ final class LoopRouter {
 
     /** Returns the index of the loop that decides where the pod's state lives. */
     int getHomeIndex(Waiter waiter) {
-        int originIndex = waiter.getLocation().originIndex();
-        boolean byOrigin = originIndex >= 0
-                && waiter.getLocator().getOriginShardCount() == 0
-                && waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size();
-        return byOrigin ? originIndex % loops.size() : getHashIndex(waiter);
+        return isRoutedByOrigin(waiter) ? waiter.getLocation().originIndex() % loops.size() : getHashIndex(waiter);
+    }
+
+    boolean isRoutedByOrigin(Waiter waiter) {
+        return waiter.getLocator().getOriginShardCount() == 0
+                && waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size()
+                && waiter.getLocation().originIndex() >= 0;
     }
 
     int getHashIndex(Waiter waiter) {

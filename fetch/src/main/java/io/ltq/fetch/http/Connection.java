@@ -37,6 +37,9 @@ abstract class Connection {
     /** Completes when the connection can take requests. */
     final CompletableFuture<Connection> readiness = new CompletableFuture<>();
 
+    final ConnectionList.Node availableNode = new ConnectionList.Node(this);
+    final ConnectionList.Node idleNode = new ConnectionList.Node(this);
+
     /** When the connection last became idle. */
     long idleSinceNanos;
 
@@ -117,8 +120,9 @@ abstract class Connection {
         if (firstContext != null) {
             firstContext.close();
         }
-        readiness.completeExceptionally(new ClosedChannelException());
-        if (!readiness.isCompletedExceptionally()) {
+        if (!readiness.isDone()) {
+            readiness.completeExceptionally(new ClosedChannelException());
+        } else if (!readiness.isCompletedExceptionally()) {
             pool.removeConnection(this);
         }
         failTransfers(failure);

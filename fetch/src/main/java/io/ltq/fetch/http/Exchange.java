@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.List;
@@ -42,8 +43,8 @@ public interface Exchange {
     /** Returns whether this is the retry of a request that failed with {@link Failure#STALE_CONNECTION}. */
     boolean requiresNewConnection();
 
-    /** Returns whether the request is written without waiting for the next batch. */
-    boolean isUrgent();
+    /** An urgent request does not wait for the next batch, and a background request is the last to get a connection. */
+    FetchPriority getPriority();
 
     /** Decides, immediately before the socket write, whether the request may be sent. */
     WriteDecision beginWrite(Handle handle);

@@ -69,6 +69,7 @@ final class Http1Connection extends Connection {
                 transfer = candidate;
                 lastSentNanos = candidate.sentNanos;
                 pool.updateConnection(this, false, false);
+                delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
                 return;
@@ -128,6 +129,16 @@ final class Http1Connection extends Connection {
         if (failed != null) {
             failed.failTransfer(requireNonNullElse(
                     failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
+        }
+    }
+
+    /**
+     * Lets the next request carry the acknowledgement of this one's response, which saves a packet. Linux leaves that
+     * mode whenever a connection is idle for 40 ms after a response.
+     */
+    private void delayAcknowledgements() {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
         }
     }
 

@@ -224,7 +224,10 @@ final class Http2Connection extends Connection {
         }
     }
 
-    /** Encodes the next write's requests and lists them in {@link #written}. Deferred requests keep their order. */
+    /**
+     * Encodes the next write's requests and lists them in {@link #written}. Deferred requests are reversed, so that the
+     * following write begins with the tokens that are still in the HPACK table.
+     */
     private ByteBuf encodeRequests(ArrayDeque<Exchange> queue) {
         written.clear();
         ByteBuf output = channel.alloc().ioBuffer(8192);
@@ -244,7 +247,7 @@ final class Http2Connection extends Connection {
             }
         }
         while (!deferred.isEmpty()) {
-            queue.addFirst(deferred.removeLast());
+            queue.addFirst(deferred.removeFirst());
         }
         return output;
     }

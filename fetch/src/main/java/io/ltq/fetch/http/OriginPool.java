@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +46,7 @@ final class OriginPool {
     private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
     private final ArrayDeque<Exchange> newConnectionQueue = new ArrayDeque<>(1);
     /** The last is used first, so that surplus connections stay idle and expire. */
-    private final ObjectLinkedOpenHashSet<Connection> available = new ObjectLinkedOpenHashSet<>();
+    private final ConnectionList available = new ConnectionList();
 
     private int establishedCount;
     private int attemptCount;
@@ -68,8 +68,13 @@ final class OriginPool {
     }
 
     void addExchange(Exchange exchange) {
-        (exchange.requiresNewConnection() ? newConnectionQueue : queue).add(exchange);
-        if (exchange.isUrgent()) {
+        ArrayDeque<Exchange> target = exchange.requiresNewConnection() ? newConnectionQueue : queue;
+        if (multiplexed || exchange.getPriority() == FetchPriority.BACKGROUND) {
+            target.addLast(exchange);
+        } else {
+            target.addFirst(exchange);
+        }
+        if (exchange.getPriority() == FetchPriority.URGENT) {
             client.scheduleDispatch(this, false);
         } else {
             requestDispatch();
@@ -79,7 +84,7 @@ final class OriginPool {
     void requestDispatch() {
         if (!dispatchRequested && hasExchanges()) {
             dispatchRequested = true;
-            client.scheduleDispatch(this, multiplexed && establishedCount > 0);
+            client.scheduleDispatch(this, establishedCount > 0);
         }
     }
 
@@ -88,7 +93,7 @@ final class OriginPool {
         dispatchRequested = false;
         while (!queue.isEmpty() && !available.isEmpty()) {
             int availableCount = available.size();
-            available.last().sendRequests(queue);
+            available.getLast().sendRequests(queue);
             if (available.size() == availableCount) {
                 break;
             }
@@ -112,9 +117,9 @@ final class OriginPool {
     void updateConnection(Connection connection, boolean hasCapacity, boolean idle) {
         client.setIdle(connection, idle);
         if (hasCapacity) {
-            available.add(connection);
+            available.add(connection.availableNode);
         } else {
-            available.remove(connection);
+            available.remove(connection.availableNode);
         }
         if (hasCapacity || multiplexed) {
             requestDispatch();
@@ -126,7 +131,7 @@ final class OriginPool {
     }
 
     void removeConnection(Connection connection) {
-        available.remove(connection);
+        available.remove(connection.availableNode);
         establishedCount--;
         client.removeConnection(connection);
         requestDispatch();
@@ -140,7 +145,9 @@ final class OriginPool {
             congestedUntilNanos = nowNanos + CONGESTION_GRACE_NANOS;
         } else if (!multiplexed) {
             // Each idle connection to a lost host would hold a retry until TCP gives up again.
-            List.copyOf(available).forEach(connection -> connection.closeConnection(Failure.INTERRUPTED));
+            while (!available.isEmpty()) {
+                available.getLast().closeConnection(Failure.INTERRUPTED);
+            }
         }
     }
 
@@ -202,6 +209,7 @@ final class OriginPool {
         if (!connection.isClosed()) {
             connection.sendRequests(newConnectionQueue);
         }
+        client.scheduleDispatch(this, false);
     }
 
     /** The exchanges fail only if the origin is at fault and neither has nor has meanwhile accepted a connection. */

@@ -63,7 +63,7 @@ public final class PodHttpClient implements AutoCloseable {
     /** The connections that may have requests whose arrival is unconfirmed. */
     private final Set<Http2Connection> monitoredConnections = new HashSet<>();
 
-    private final ObjectLinkedOpenHashSet<Connection> idleConnections = new ObjectLinkedOpenHashSet<>();
+    private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
     private long nextMonitoringNanos;
     private boolean closed;
@@ -90,7 +90,7 @@ public final class PodHttpClient implements AutoCloseable {
         pool.addExchange(exchange);
     }
 
-    /** Sends requests and opens connections. Without {@code flushBatches}, HTTP/2 connections go on collecting. */
+    /** Sends requests and opens connections. Without {@code flushBatches}, pools with connections go on collecting. */
     public void sendRequests(boolean flushBatches) {
         while (!unbatchedPools.isEmpty() || (flushBatches && !batchingPools.isEmpty())) {
             dispatchPool(unbatchedPools.isEmpty() ? batchingPools.remove() : unbatchedPools.remove());
@@ -178,7 +178,7 @@ public final class PodHttpClient implements AutoCloseable {
 
     void removeConnection(Connection connection) {
         connections.remove(connection);
-        idleConnections.remove(connection);
+        idleConnections.remove(connection.idleNode);
         resources.releaseConnection();
     }
 
@@ -189,8 +189,8 @@ public final class PodHttpClient implements AutoCloseable {
 
     void setIdle(Connection connection, boolean idle) {
         if (!idle) {
-            idleConnections.remove(connection);
-        } else if (idleConnections.add(connection)) {
+            idleConnections.remove(connection.idleNode);
+        } else if (idleConnections.add(connection.idleNode)) {
             connection.idleSinceNanos = clock.getNanos();
         }
     }
@@ -218,7 +218,7 @@ public final class PodHttpClient implements AutoCloseable {
     }
 
     private boolean closeIdleConnection(long minIdleNanos) {
-        Connection oldest = idleConnections.isEmpty() ? null : idleConnections.first();
+        Connection oldest = idleConnections.isEmpty() ? null : idleConnections.getFirst();
         if (oldest == null
                 || clock.getNanos() - oldest.idleSinceNanos < minIdleNanos
                 || oldest.pool.needsIdleConnections()) {

@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.PodResponse;
@@ -68,8 +69,8 @@ final class PodExchange implements Exchange {
     }
 
     @Override
-    public boolean isUrgent() {
-        return request.urgent;
+    public FetchPriority getPriority() {
+        return request.priority;
     }
 
     @Override

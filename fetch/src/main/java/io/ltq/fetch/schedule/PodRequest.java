@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
@@ -32,7 +33,7 @@ final class PodRequest {
     final PodLocation location;
     final String user;
     final boolean requiresNewConnection;
-    final boolean urgent;
+    final FetchPriority priority;
     final boolean keepsFresh;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
@@ -67,7 +68,7 @@ final class PodRequest {
         this.token = token;
         this.stored = stored;
         url = waiter.url;
-        urgent = waiter.isUrgent();
+        priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;
         locator = waiter.locator;
         location = waiter.location;

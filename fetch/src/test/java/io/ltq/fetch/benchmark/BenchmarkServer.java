@@ -50,7 +50,8 @@ public final class BenchmarkServer {
     private BenchmarkServer() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-        EventLoopGroup group = Transports.createEventLoopGroup(4, "server");
+        EventLoopGroup group =
+                Transports.createEventLoopGroup(Math.min(4, Runtime.getRuntime().availableProcessors()), "server");
         group.forEach(loop -> loop.scheduleWithFixedDelay(
                 () -> RESPONSES.get().sendDue(), 0, Long.parseLong(arguments[2]), MILLISECONDS));
         ServerBootstrap bootstrap = new ServerBootstrap()

@@ -37,14 +37,14 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * Measures CPU time and memory per document against a {@link BenchmarkServer}, in an open loop on four event loops. The
+ * Measures CPU time and memory per document against a {@link BenchmarkServer}, in an open loop on two event loops. The
  * load is that of one node in 60: visits of three documents to 33,000 pods, half of them public, with 1,500 tokens of
  * 600 bytes, between which a {@link CachePolluter} runs. Arguments:
  * {@code h1|h2 basePort documentsPerSecond flushIntervalMs bearer|dpop}.
  */
 public final class FetchBenchmark {
-    private static final int LOOP_COUNT = 4;
-    private static final int SESSIONS_PER_LOOP = 375;
+    private static final int LOOP_COUNT = Integer.getInteger("loopCount", 2);
+    private static final int SESSIONS_PER_LOOP = 1500 / LOOP_COUNT;
     private static final int DOCUMENTS_PER_VISIT = 3;
     private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 7);
     private static final int MEASURED_SECONDS = Integer.getInteger("measuredSeconds", 4);
