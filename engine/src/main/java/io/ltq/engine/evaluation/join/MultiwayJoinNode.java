@@ -33,6 +33,19 @@ public final class MultiwayJoinNode extends PlanNode {
                 inputs, Stream.concat(conditions.stream(), Stream.of(condition)).toList());
     }
 
+    /** The semi-join is a join of its own, so that its result is stored and the other inputs' probes of it fail early. */
+    @Override
+    public PlanNode addSemiJoin(PlanNode keys) {
+        List<PlanNode> inputs = new ArrayList<>(getInputs());
+        for (int index = 0; index < inputs.size(); index++) {
+            if (inputs.get(index).getSchema().boundSlots().containsAll(keys.getSlots())) {
+                inputs.set(index, new MultiwayJoinNode(List.of(keys, inputs.get(index)), List.of()));
+                return new MultiwayJoinNode(inputs, conditions);
+            }
+        }
+        return this;
+    }
+
     @Override
     public Operator createOperator(OperatorContext context) {
         List<JoinInput> inputs = new ArrayList<>();

@@ -18,6 +18,13 @@ public final class UnionNode extends PlanNode {
     }
 
     @Override
+    public PlanNode addSemiJoin(PlanNode keys) {
+        List<PlanNode> branches =
+                getInputs().stream().map(branch -> branch.addSemiJoin(keys)).toList();
+        return branches.equals(getInputs()) ? this : new UnionNode(branches.get(0), branches.get(1));
+    }
+
+    @Override
     public Operator createOperator(OperatorContext context) {
         Operator left = getInput().createOperator(context);
         Operator right = getInputs().get(1).createOperator(context);

@@ -40,6 +40,14 @@ public abstract class PlanNode {
         return new FilterNode(this, condition);
     }
 
+    /**
+     * Returns a plan that may omit the rows that join with none of {@code keys}, or this one if that would save no work.
+     * The rows of {@code keys} are distinct and bind all of its slots.
+     */
+    public PlanNode addSemiJoin(PlanNode keys) {
+        return this;
+    }
+
     public final Schema getSchema() {
         return schema;
     }

@@ -3,10 +3,13 @@ package io.ltq.engine.evaluation.planner;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.dataset.GraphScope;
+import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.expression.ExpressionTrees;
 import io.ltq.engine.evaluation.join.BinaryJoinNode;
 import io.ltq.engine.evaluation.join.Correlation;
 import io.ltq.engine.evaluation.join.UnionNode;
+import io.ltq.engine.evaluation.modifier.ProjectNode;
+import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.scan.DocumentsNode;
 import io.ltq.engine.evaluation.scan.ValuesNode;
@@ -164,12 +167,27 @@ final class PatternPlanner {
         }
         PlanNode filteredRight = right.addFilters(rightConditions).getPlan();
         if (joinConditions.stream().allMatch(ExpressionTrees::isPure)) {
-            return BinaryJoinNode.createOptional(
+            return planReducedOptional(
                     left,
                     filteredRight,
                     joinConditions.stream().map(context::compileExpression).toList());
         }
         return planCorrelatedOptional(left, filteredRight, joinConditions, scope);
+    }
+
+    /** Plans an OPTIONAL whose right side joins only the rows that share a variable's value with some left row. */
+    private PlanNode planReducedOptional(PlanNode left, PlanNode right, List<Expression> conditions) {
+        int[] keySlots =
+                left.getSchema().boundSlots().intersection(right.getSlots()).toArray();
+        if (keySlots.length > 0 && left.getSchema().emission() == Emission.STREAMING) {
+            Correlation correlation = new Correlation(context.createSlot(), SlotSet.of(keySlots[0]));
+            PlanNode reduced = right.addSemiJoin(
+                    new ProjectNode(correlation.scanCombinations(left.getSchema()), correlation.slots()));
+            if (!reduced.equals(right)) {
+                return BinaryJoinNode.createOptional(correlation.assignIds(left), reduced, conditions);
+            }
+        }
+        return BinaryJoinNode.createOptional(left, right, conditions);
     }
 
     /** Plans conditions that a join cannot decide pair by pair as filters of a right side that sees the left's values. */
