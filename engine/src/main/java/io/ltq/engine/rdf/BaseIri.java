@@ -33,7 +33,7 @@ final class BaseIri {
         } else if (source[start] == '?') {
             target.appendRange(base, 0, pathEnd);
             target.appendRange(source, start, end);
-        } else {
+        } else if (!mayHaveDotSegment || !tryAppendFromAncestor(source, start, end, target)) {
             appendInheritedPrefix(source, start, end, target);
             target.appendRange(source, start, end);
             if (mayHaveDotSegment) {
@@ -45,6 +45,33 @@ final class BaseIri {
     /** Returns whether the reference has a scheme, so that its target is the same under every base. */
     static boolean isAbsolute(byte[] source, int start, int end) {
         return findSchemeEnd(source, start, end) > start;
+    }
+
+    /** Resolves the usual reference with dot segments, whose only dots are leading {@code ../}, without rewriting it. */
+    private boolean tryAppendFromAncestor(byte[] source, int start, int end, TermBuffer target) {
+        if (directoryEnd == pathStart || base[pathStart] != '/' || containsDot(base, pathStart, directoryEnd)) {
+            return false;
+        }
+        int ancestorEnd = directoryEnd;
+        int restStart = start;
+        for (;
+                end - restStart >= 3
+                        && source[restStart] == '.'
+                        && source[restStart + 1] == '.'
+                        && source[restStart + 2] == '/';
+                restStart += 3) {
+            ancestorEnd = Math.max(pathStart + 1, findDirectoryEnd(base, pathStart, ancestorEnd - 1));
+        }
+        if (restStart == start || containsDot(source, restStart, end)) {
+            return false;
+        }
+        target.appendRange(base, 0, ancestorEnd);
+        target.appendRange(source, restStart, end);
+        return true;
+    }
+
+    private static boolean containsDot(byte[] iri, int start, int end) {
+        return findEither(iri, start, end, '.', '.') < end;
     }
 
     private void appendInheritedPrefix(byte[] source, int start, int end, TermBuffer target) {

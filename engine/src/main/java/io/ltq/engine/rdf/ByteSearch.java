@@ -25,6 +25,11 @@ public final class ByteSearch {
                 return index + getFirstMatch(mask);
             }
         }
+        if (index < end && index + Long.BYTES <= bytes.length) {
+            // Reading past the range avoids a loop whose length the processor cannot predict.
+            long word = readLong(bytes, index);
+            return Math.min(end, index + getFirstMatch(matchEqual(word, first) | matchEqual(word, second)));
+        }
         while (index < end && bytes[index] != first && bytes[index] != second) {
             index++;
         }
