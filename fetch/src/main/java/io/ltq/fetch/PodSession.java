@@ -62,7 +62,7 @@ final class PodSession implements FetchSession {
 
     @Override
     public long getFaultDelayNanos() {
-        return requester.getFaultDelayNanos(timeSource.getNanos());
+        return requester.wasFaultDelayed() ? requester.getFaultDelayNanos(timeSource.getNanos()) : 0;
     }
 
     @Override

@@ -1,11 +1,14 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +27,9 @@ final class ClusterSession implements FetchSession {
     private final FaultDelay faultDelay = new FaultDelay();
     private final RequestTable openRequests = new RequestTable();
     private final Queue<RequestSender> senders = new ConcurrentLinkedQueue<>();
+
+    /** Used only by the query's thread. */
+    private final List<OpenRequest> unroutedRequests = new ArrayList<>();
 
     private volatile boolean closed;
 
@@ -46,16 +52,13 @@ final class ClusterSession implements FetchSession {
 
     @Override
     public void requestDocument(int requestId, String url, FetchPriority priority) {
-        int slot = openRequests.allocateSlot();
-        router.routeRequest(new OpenRequest(this, requestId, url, priority, slot));
+        unroutedRequests.add(new OpenRequest(this, requestId, url, priority, openRequests.allocateSlot()));
     }
 
-    /** Requests to other nodes need no flush: their connections batch them across queries. */
     @Override
-    public synchronized void flushRequests() {
-        if (!closed) {
-            localSession.flushRequests();
-        }
+    public void flushRequests() {
+        router.routeRequests(this, unroutedRequests);
+        unroutedRequests.clear();
     }
 
     @Override
@@ -107,10 +110,13 @@ final class ClusterSession implements FetchSession {
         }
     }
 
-    synchronized void requestLocally(OpenRequest request) {
+    synchronized void requestLocally(List<OpenRequest> requests) {
         if (!closed) {
-            openRequests.addRequest(request, null, 0);
-            localSession.requestDocument(request.slot, request.url, request.priority);
+            for (OpenRequest request : requests) {
+                openRequests.addRequest(request, null, 0);
+                localSession.requestDocument(request.slot, request.url, request.priority);
+            }
+            localSession.flushRequests();
         }
     }
 
@@ -140,6 +146,10 @@ final class ClusterSession implements FetchSession {
             request.sender.releaseCapacity();
         }
         return request;
+    }
+
+    void prefetchRequest(int slot, Prefetcher prefetcher) {
+        openRequests.prefetchRequest(slot, prefetcher);
     }
 
     Stream<OpenRequest> streamRequests(RequestSender sender) {

@@ -29,6 +29,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
     @Override
     public void onBatchEnd() {
         server.flushSessions();
+        sender.deliverResults();
         sender.sendBacklog();
     }
 

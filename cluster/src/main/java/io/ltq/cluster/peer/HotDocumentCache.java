@@ -1,8 +1,10 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +37,21 @@ final class HotDocumentCache {
     private final byte[] entryFingerprints = new byte[SLOT_COUNT];
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
     private final AtomicLong byteCount = new AtomicLong();
+    private final Prefetcher prefetcher = new Prefetcher();
     private int nextEvictionSlot;
+
+    /** Overlaps the cache misses of the following lookups of {@code requests}. */
+    void prefetchSlots(List<OpenRequest> requests, @Nullable PredicateSet predicates) {
+        int[] slots = new int[requests.size()];
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = toSlot(computeHash(requests.get(index).url, predicates));
+        }
+        int sum = 0;
+        for (int slot : slots) {
+            sum += entryFingerprints[slot];
+        }
+        prefetcher.consumeValue(sum);
+    }
 
     /** Returns a cached document, which the caller must check with {@link #isFresh}. */
     @Nullable

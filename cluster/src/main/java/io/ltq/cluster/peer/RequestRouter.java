@@ -3,18 +3,20 @@ package io.ltq.cluster.peer;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,31 +74,27 @@ final class RequestRouter {
         return sessions.values();
     }
 
-    /** The caller must flush the request's session afterwards. */
-    void routeRequest(OpenRequest request) {
+    /** Routes requests of {@code session}. Each owner's connection is looked up and locked once for all its requests. */
+    void routeRequests(ClusterSession session, List<OpenRequest> requests) {
         PolicyState state = policyState;
-        Fetched cached = state.hotDocuments()
-                .findDocument(request.url, request.session.getContext().predicates());
-        if (cached != null
-                && HotDocumentCache.isFresh(
-                        cached,
-                        request.session.getContext().maxAgeSeconds(),
-                        context.time().getNanos())) {
-            context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
-            request.session.deliverResult(request.requestId, cached);
-            return;
+        FetchContext fetchContext = session.getContext();
+        long nowNanos = context.time().getNanos();
+        state.hotDocuments().prefetchSlots(requests, fetchContext.predicates());
+        // Equal members that are not the same instance only split a batch.
+        IdentityHashMap<@Nullable Member, List<OpenRequest>> requestsByOwner = new IdentityHashMap<>();
+        for (OpenRequest request : requests) {
+            Fetched cached = state.hotDocuments().findDocument(request.url, fetchContext.predicates());
+            if (cached != null && HotDocumentCache.isFresh(cached, fetchContext.maxAgeSeconds(), nowNanos)) {
+                context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
+                session.deliverResult(request.requestId, cached);
+            } else {
+                Member owner = membership.getOwner(state.locator().getShard(request.url));
+                requestsByOwner
+                        .computeIfAbsent(owner, unused -> new ArrayList<>())
+                        .add(request);
+            }
         }
-        Member owner = membership.getOwner(state.locator().getShard(request.url));
-        if (membership.getSelf().equals(owner)) {
-            request.session.requestLocally(request);
-            return;
-        }
-        RequestSender sender = owner == null ? null : senders.findSender(owner);
-        if (sender == null) {
-            deferRequest(request);
-        } else {
-            sender.sendRequest(request);
-        }
+        requestsByOwner.forEach((owner, batch) -> sendRequests(owner, session, batch));
     }
 
     /** Delivers the result that another node fetched. */
@@ -126,6 +124,17 @@ final class RequestRouter {
         routeWaitingRequests();
     }
 
+    private void sendRequests(@Nullable Member owner, ClusterSession session, List<OpenRequest> requests) {
+        RequestSender sender = owner == null ? null : senders.findSender(owner);
+        if (sender != null) {
+            sender.sendRequests(session, requests);
+        } else if (membership.getSelf().equals(owner)) {
+            session.requestLocally(requests);
+        } else {
+            requests.forEach(this::deferRequest);
+        }
+    }
+
     private void deferRequest(OpenRequest request) {
         waitingRequests.add(new WaitingRequest(request, context.time().getNanos()));
     }
@@ -133,16 +142,15 @@ final class RequestRouter {
     private void routeWaitingRequests() {
         List<WaitingRequest> batch = new ArrayList<>();
         waitingRequests.drainTo(batch);
-        Map<ClusterSession, Long> waitStartTimes = new HashMap<>();
-        for (WaitingRequest waiting : batch) {
-            if (!waiting.request().session.isClosed()) {
-                waitStartTimes.putIfAbsent(waiting.request().session, waiting.sinceNanos());
-                routeRequest(waiting.request());
-            }
-        }
-        waitStartTimes.forEach((session, sinceNanos) -> {
-            session.recordFaultDelay(context.time().getNanos() - sinceNanos);
-            session.flushRequests();
-        });
+        batch.stream()
+                .filter(waiting -> !waiting.request().session.isClosed())
+                .collect(Collectors.groupingBy(waiting -> waiting.request().session))
+                .forEach((session, waiting) -> {
+                    session.recordFaultDelay(
+                            context.time().getNanos() - waiting.get(0).sinceNanos());
+                    routeRequests(
+                            session,
+                            waiting.stream().map(WaitingRequest::request).toList());
+                });
     }
 }

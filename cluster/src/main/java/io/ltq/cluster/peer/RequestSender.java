@@ -5,6 +5,7 @@ import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -12,6 +13,8 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,18 +25,23 @@ import org.jspecify.annotations.Nullable;
  * The executor's side of one connection. It holds each request until its result arrives, and gives it back to the
  * router if the connection closes first.
  *
- * <p>{@link #sendRequest}, {@link #releaseCapacity} and {@link #closeSession} are thread-safe. The other methods run on
+ * <p>{@link #sendRequests}, {@link #releaseCapacity} and {@link #closeSession} are thread-safe. The other methods run on
  * the connection's event loop.
  */
 final class RequestSender {
     /** Bounds what one executor can make an owner queue, results included. */
     static final int MAX_OPEN_REQUESTS = 1 << 16;
 
+    /** A message is encoded whole, so its size adds to the buffer memory that a slow owner can occupy. */
+    private static final int MAX_REQUESTS_PER_MESSAGE = 32;
+
     private final PeerConnection connection;
     private final TransportContext context;
     private final RequestRouter router;
     private final BodyDownloader bodyDownloader;
     private final FetchCodec codec = new FetchCodec();
+    private final List<ReceivedResult> receivedResults = new ArrayList<>();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final AtomicInteger openRequestCount = new AtomicInteger();
 
     /** The requests beyond {@link #MAX_OPEN_REQUESTS}. */
@@ -57,8 +65,20 @@ final class RequestSender {
         this.lastTickNanos = context.time().getNanos();
     }
 
-    void sendRequest(OpenRequest request) {
-        connection.sendMessage(new RequestMessage(this, request), request.priority == FetchPriority.URGENT);
+    /** Sends {@code requests}, which the caller must not modify, with one message per run of equal priorities. */
+    void sendRequests(ClusterSession session, List<OpenRequest> requests) {
+        int start = 0;
+        for (int end = 1; end <= requests.size(); end++) {
+            FetchPriority priority = requests.get(start).priority;
+            if (end == requests.size()
+                    || requests.get(end).priority != priority
+                    || end - start == MAX_REQUESTS_PER_MESSAGE) {
+                connection.sendMessage(
+                        new RequestMessage(this, session, requests.subList(start, end)),
+                        priority == FetchPriority.URGENT);
+                start = end;
+            }
+        }
     }
 
     void releaseCapacity() {
@@ -74,8 +94,19 @@ final class RequestSender {
         int slot = FetchCodec.toSlot(input.readInt());
         FetchResult result = decodeResult(input, session);
         if (session != null) {
-            completeRequest(session, slot, result);
+            receivedResults.add(new ReceivedResult(session, slot, result));
         }
+    }
+
+    /** Delivers the results read so far. Their requests were last used on another core, so they are prefetched. */
+    void deliverResults() {
+        for (ReceivedResult received : receivedResults) {
+            received.session().prefetchRequest(received.slot(), prefetcher);
+        }
+        for (ReceivedResult received : receivedResults) {
+            completeRequest(received.session(), received.slot(), received.result());
+        }
+        receivedResults.clear();
     }
 
     /** The request stays open while its body is downloaded, so that a lost connection sends it again. */
@@ -127,7 +158,8 @@ final class RequestSender {
 
     void sendBacklog() {
         for (int count = MAX_OPEN_REQUESTS - openRequestCount.get(); count > 0 && !backlog.isEmpty(); count--) {
-            sendRequest(backlog.remove());
+            OpenRequest request = backlog.remove();
+            sendRequests(request.session, List.of(request));
         }
     }
 
@@ -159,26 +191,36 @@ final class RequestSender {
         }
     }
 
-    private void writeRequest(ByteBuf output, OpenRequest request) {
-        ClusterSession session = request.session;
+    private void writeRequests(ByteBuf output, ClusterSession session, List<OpenRequest> requests) {
         boolean announced = announcedSessionIds.contains(session.getId());
         if (!announced && !session.addSender(this)) {
             return;
         }
-        if (openRequestCount.getAndIncrement() >= MAX_OPEN_REQUESTS) {
-            releaseCapacity();
-            backlog.add(request);
-            return;
+        // Only this method raises the count, under the connection's lock.
+        int sentCount = Math.min(requests.size(), MAX_OPEN_REQUESTS - openRequestCount.get());
+        openRequestCount.addAndGet(sentCount);
+        for (int index = 0; index < requests.size(); index++) {
+            if (index < sentCount) {
+                session.addRequest(requests.get(index), this, lastTickNanos);
+            } else {
+                backlog.add(requests.get(index));
+            }
         }
-        session.addRequest(request, this, lastTickNanos);
+        // Every request has a holder by now, so a failure to encode one loses none.
         if (!announced) {
             writeOpenSession(output, session);
         }
+        for (int index = 0; index < sentCount; index++) {
+            writeRequest(output, requests.get(index));
+        }
+        context.counters().addCount(PeerCounter.REQUESTS_SENT, sentCount);
+    }
+
+    private static void writeRequest(ByteBuf output, OpenRequest request) {
         int startIndex = Frames.beginFrame(output, Frames.REQUEST);
-        output.writeLong(session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.priority));
+        output.writeLong(request.session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.priority));
         Frames.writeString(output, request.url);
         Frames.endFrame(output, startIndex);
-        context.counters().addCount(PeerCounter.REQUESTS_SENT, 1);
     }
 
     private void writeOpenSession(ByteBuf output, ClusterSession session) {
@@ -208,15 +250,18 @@ final class RequestSender {
         }
     }
 
-    private record RequestMessage(RequestSender sender, OpenRequest request) implements OutboundMessage {
+    private record ReceivedResult(ClusterSession session, int slot, FetchResult result) {}
+
+    private record RequestMessage(RequestSender sender, ClusterSession session, List<OpenRequest> requests)
+            implements OutboundMessage {
         @Override
         public void writeFrames(ByteBuf output) {
-            sender.writeRequest(output, request);
+            sender.writeRequests(output, session, requests);
         }
 
         @Override
         public void onDiscarded() {
-            sender.router.retryRequest(request);
+            requests.forEach(sender.router::retryRequest);
         }
     }
 }

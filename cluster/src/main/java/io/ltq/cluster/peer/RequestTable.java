@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.engine.rdf.Prefetcher;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -36,6 +37,13 @@ final class RequestTable {
         request.sender = sender;
         request.sentNanos = sentNanos;
         SLOTS.setVolatile(pages[request.slot / PAGE_SIZE], request.slot % PAGE_SIZE, request);
+    }
+
+    void prefetchRequest(int slot, Prefetcher prefetcher) {
+        OpenRequest request = pages[slot / PAGE_SIZE][slot % PAGE_SIZE];
+        if (request != null) {
+            prefetcher.consumeValue(request.url.hashCode());
+        }
     }
 
     /** Empties {@code slot} and returns its request, which only one of several concurrent callers receives. */

@@ -2,7 +2,7 @@ package io.ltq.engine.rdf;
 
 /**
  * Loads memory into the processor's cache ahead of its use. Java has no prefetch instruction, so values are read and
- * summed into a field, which keeps the JIT compiler from removing the reads. Confined to one thread.
+ * summed into a field, which keeps the JIT compiler from removing the reads. Races on it are harmless.
  */
 public final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;

@@ -42,13 +42,18 @@ public final class PodLocator {
                 .toList();
         wildcardHostPatterns =
                 patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
+        // Only the paths of a named origin's patterns are matched. Sharing equal ones keeps them in the processor's
+        // cache.
+        Map<List<String>, List<UrlPattern>> patternsByPaths = new HashMap<>();
         for (UrlPattern pattern : patterns) {
             String origin = pattern.getOrigin();
             if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(origin)) {
                 List<UrlPattern> applicable = patterns.stream()
                         .filter(other -> other.matchesOrigin(origin))
                         .toList();
-                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), getRules(origin), applicable));
+                List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
+                        applicable.stream().map(UrlPattern::getPath).toList(), unused -> applicable);
+                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), getRules(origin), shared));
             }
         }
         long originShardCount = (long) policy.shardsPerOrigin() * namedOrigins.size();

@@ -14,6 +14,7 @@ public final class Requester {
     final @Nullable IntConsumer returnListener;
 
     private volatile boolean closed;
+    private volatile boolean wasFaultDelayed;
     private int faultDelayedCount;
     private long faultStartNanos;
     private long endedFaultNanos;
@@ -40,6 +41,11 @@ public final class Requester {
         return endedFaultNanos + (faultDelayedCount > 0 ? Math.max(0, nowNanos - faultStartNanos) : 0);
     }
 
+    /** Returns false if no request has waited for authority. An owner polls thousands of sessions, so it takes no lock. */
+    public boolean wasFaultDelayed() {
+        return wasFaultDelayed;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -52,5 +58,6 @@ public final class Requester {
             faultStartNanos = nowNanos;
         }
         faultDelayedCount += difference;
+        wasFaultDelayed = true;
     }
 }
