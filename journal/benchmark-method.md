@@ -66,3 +66,17 @@ OFFSET. Blank nodes reduce to Jena's graph isomorphism by encoding each row as t
 Four node processes, 50,000 pods, unpinned on the busy machine, with the simulator's request log. The checker reported
 no violation in 34 full-size homepages, in 40 under `live-edits` with one node killed (four queries resumed), in 581
 celebrity queries, in one query with DPoP, and in one through the hub, whose 310,000 entries took 18 s to verify.
+
+## Clock skew
+
+The verifier compares a generator's times with the `fetchedAt` of nodes and the states of pods. Its fixed allowance of 100 ms failed
+right runs on machines that were 125-246 ms apart, and hid a stale response of that age on one machine. Generators now read every
+server's clock once a second. The HTTP `Date` field has only whole seconds, so `/healthz` has its own. The envelope of all exchanges would
+grow with the longest pause, so only the tightest bounds among ten consecutive ones count. On one busy machine the result was 5 ms, and the
+run verified. It is one bound for all machines, because a manifest does not say which node sent a request.
+
+## GROUP_CONCAT
+
+Splitting both strings at the separator and sorting would accept `a c b` for the operands `a` and `b c`. The reference evaluation
+therefore records each group's operands, and the comparison searches for an order of them that gives the engine's string. SolidBench's
+complex 1 and 12 verify with it for all four persons.

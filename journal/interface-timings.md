@@ -7,33 +7,33 @@ The simulator (`healthy`), three nodes and the client shared 8 cores under JDK 1
 
 | Size, seed | Rows | Documents read | Manifest entries |
 | --- | --- | --- | --- |
-| small, 9101 | 16 | 146 | 163 |
-| usual, 9102 | 414 | 10,618 | 11,177 |
-| large (the hub, with a budget of 80,000), 9103 | 3,427 | 79,420 | 337,204 |
+| small, 7311 | 0 | 242 | 249 |
+| usual, 7312 | 491 | 10,318 | 10,864 |
+| large (the hub, with a budget of 80,000), 7313 | 3,400 | 79,396 | 371,402 |
 
-Elapsed seconds. A query ran once, and the other cells are the median of three runs. The times of the command, of curl and of the
-TypeScript client include the start of their process. Small and usual were measured between changes 1 and 2 below, large after both.
+Elapsed seconds at 311ca05, which has changes 1 to 3 below but not 4 and 5. A query ran once, and the other cells are the median of
+three runs. The times of the command, of curl and of the TypeScript client include the start of their process.
 
 | Call | Interface | small | usual | large |
 | --- | --- | --- | --- | --- |
-| Query | Embedded, in a cold JVM | 3.9 | 4.8 | 7.7 |
-| | Command | 5.7 | 6.4 | 9.0 |
-| | Command with `--server` | 4.8 | 5.6 | 8.4 |
-| | `/v1` | 3.2 | 4.0 | 7.3 |
-| | `/sparql` | 3.2 | 4.1 | 7.6 |
-| | Java client | 3.2 | 4.0 | 7.4 |
-| | TypeScript client | 3.3 | 4.2 | 7.7 |
-| Resume from offset 0, without a takeover | `/v1` | 0.02 | 0.03 | 0.03 |
-| | Java client | 0.01 | 0.02 | 0.04 |
-| | TypeScript client | 0.29 | 0.35 | 0.24 |
-| | Command | 2.13 | 2.15 | 1.71 |
-| Second page | `/v1` | 0.02 | 0.02 | 0.02 |
-| Manifest | `/v1` | 0.03 | 0.09 | 0.44 |
-| | Java client | 0.01 | 0.12 | 0.58 |
-| | TypeScript client | 0.38 | 0.37 | 0.83 |
-| | Command | 1.63 | 1.62 | 2.45 |
+| Query | Embedded, in a cold JVM | 4.3 | 4.3 | 8.1 |
+| | Command | 4.8 | 5.0 | 8.9 |
+| | Command with `--server` | 4.5 | 4.8 | 8.6 |
+| | `/v1` | 3.5 | 3.6 | 7.6 |
+| | `/sparql` | 3.5 | 3.7 | 7.8 |
+| | Java client | 3.5 | 3.6 | 7.3 |
+| | TypeScript client | 3.7 | 3.8 | 7.5 |
+| Resume from offset 0, without a takeover | `/v1` | 0.03 | 0.03 | 0.04 |
+| | Java client | 0.01 | 0.02 | 0.10 |
+| | TypeScript client | 0.37 | 0.40 | 0.41 |
+| | Command | 1.33 | 1.43 | 1.58 |
+| Second page | `/v1` | 0.03 | 0.03 | 0.03 |
+| Manifest | `/v1` | 0.03 | 0.10 | 0.73 |
+| | Java client | 0.01 | 0.15 | 1.00 |
+| | TypeScript client | 0.40 | 0.40 | 1.33 |
+| | Command | 1.06 | 1.24 | 4.23 |
 
-The pods' delays dominate a query, and no time grows faster than its input. The largest gap is the command's constant 1 to 2.5 s.
+The pods' delays dominate a query, and no time grows faster than its input. The command is the slowest interface in every case.
 
 ## The start-up of the command
 
@@ -50,10 +50,48 @@ Both changes are in. They save a fifth of the elapsed time and about half of the
 change 2 were not measured separately. C1 might have slowed a large embedded query, but the command's distance from the library,
 which ran with both compilers, did not grow at the large size.
 
-Rejected:
+### 3. A class archive
 
-- **A class data sharing archive** (`-XX:ArchiveClassesAtExit`). One trial on the loaded machine gained more than both changes,
-  from 2.8 to 2.0 s, for 35 MB and 5 s to write the archive. But the second archive crashed JDK 17.0.15 in three of three starts, in
-  `SystemDictionary::load_shared_lambda_proxy_class`. Try again when the minimum JDK is newer.
-- **Initializing Jena and Logback on other threads.** Not tried: the main thread uses both early, and Jena's static initializers
-  depend on each other, which risks a deadlock.
+A dynamic archive (`-XX:ArchiveClassesAtExit`) went from 2.8 to 2.0 s in one trial, but the second such archive crashed JDK 17.0.15 in
+three of three starts, in `SystemDictionary::load_shared_lambda_proxy_class`. A static one, which `-Xshare:dump` writes from a list of
+classes, has not crashed in over 100 starts. The list comes from `ClassArchiveTraining`, so it follows the code.
+
+Elapsed and user CPU seconds for a query of one document on 4 cores, as medians of three alternating runs. The other cores were busy.
+
+| Version | JDK 17 | JDK 25 |
+| --- | --- | --- |
+| Without an archive | 2.16, 3.00 | 1.81, 2.59 |
+| With the archive (kept) | 0.89, 1.29 | |
+| Also initialize Jena on another thread while Netty starts | 0.89, 1.40 | 0.95, 1.58 |
+| That, and the serial collector | 0.88, 1.37 | |
+| That, without performance counters and Netty's JFR events | 0.87, 1.31 | |
+
+Only the archive is worth its code. It has 55 MB and adds about 15 s to a build on the busy machine. Writing it at the first query would
+delay that query by as much, and writing it in the background would leave a process behind the command. A distribution cannot contain
+it, because it fits only one JDK build. The rest is about 0.2 s of picocli, 0.1 s each of Logback, Netty and Jena, and the query.
+
+### 4 and 5. Calls to a server
+
+With the archive, `manifest` was slower than an embedded query. Its class loading log had 0.35 s in which the JDK's HTTP client
+parsed the trust store, and the process ended 0.3 s after its last class: an exiting JVM waits that long for threads in native code, here
+the client's selector. Change 4 loads the trust store on another thread and interrupts the selector. Change 5 writes a manifest straight
+to a pipe instead of through a string. They were measured together, as above, against a static file server:
+
+| Version | Empty manifest | 370,000 entries |
+| --- | --- | --- |
+| Without an archive | 1.17, 1.35 | 4.33, 4.04 |
+| With the archive | 0.99, 1.00 | 3.98, 3.54 |
+| With changes 4 and 5 (kept) | 0.57, 1.01 | 2.96, 3.30 |
+| Also the optimizing compiler | 0.67, 1.45 | 2.17, 3.98 |
+
+The optimizing compiler helps only a hub's manifest and slows every other call.
+
+## A homepage that resists forgery
+
+The cost, for one simulated homepage of 16,426 documents, is the evaluation time that `--explain` prints. These are four alternating
+runs of each query after a warm-up, on three nodes that shared a busy 32-core machine:
+
+| Query | Evaluation, median (range) | Elapsed | Posts |
+| --- | --- | --- | --- |
+| `homepage.rq` | 107 ms (72-162) | 3.5-4.1 s | 50 |
+| `authoritative-homepage.rq` | 229 ms (182-281) | 3.7-4.0 s | 47, without three behind redirects |

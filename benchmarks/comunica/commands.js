@@ -17,6 +17,11 @@ export function createLtqCommand(origins, podPaths, http2Origins = []) {
   return createJavaCommand("LtqRunner", JSON.stringify({ ...policy, allowedOriginsOnly: true }));
 }
 
+/** Limits a Java `command` to the C1 compiler, as bin/ltq does for `ltq query`. */
+export function limitToC1([java, ...args]) {
+  return [java, "-XX:TieredStopAtLevel=1", ...args];
+}
+
 /** Without a `workload` to be tuned for, Comunica runs in its default configuration. */
 export function createComunicaCommand(origins, workload) {
   const script = join(import.meta.dirname, "comunica-runner.js");

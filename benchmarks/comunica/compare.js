@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { basename } from "node:path";
 import { parseArgs } from "node:util";
-import { createComunicaCommand, createJavaCommand, createLtqCommand } from "./commands.js";
+import { createComunicaCommand, createJavaCommand, createLtqCommand, limitToC1 } from "./commands.js";
 import { EngineProcess } from "./engine-process.js";
 import { startSimulator } from "./simulator.js";
 
@@ -51,6 +51,7 @@ async function prepareHomepages() {
     queriesByProcess: [JSON.parse(execFileSync(java, args, { encoding: "utf8" }))],
     commandsByEngine: {
       ltq: createLtqCommand(simulator.origins, ["/*/"]),
+      "ltq-c1": limitToC1(createLtqCommand(simulator.origins, ["/*/"])),
       "ltq-http2": createLtqCommand(simulator.origins, ["/*/"], simulator.origins),
       comunica: createComunicaCommand(simulator.origins, "homepage"),
     },

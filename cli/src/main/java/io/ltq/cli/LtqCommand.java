@@ -14,6 +14,7 @@ import io.ltq.server.NodeCommand;
 import io.ltq.simulator.SimulateCommand;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,7 +60,16 @@ public final class LtqCommand {
     public static void main(String[] arguments) {
         // Class loading dominates a short command; see journal/interface-timings.md.
         ForkJoinPool.commonPool().execute(() -> Json.MAPPER.readerFor(Manifest.class));
-        System.exit(createCommandLine(System.getenv(), arguments).execute(arguments));
+        boolean callsServer = System.getenv("LTQ_SERVER") != null
+                || Arrays.stream(arguments).anyMatch(argument -> argument.startsWith("--server"));
+        if (callsServer) {
+            HttpClientOverhead.preloadTrustStore();
+        }
+        int exitCode = createCommandLine(System.getenv(), arguments).execute(arguments);
+        if (callsServer) {
+            HttpClientOverhead.stopSelectorThreads();
+        }
+        System.exit(exitCode);
     }
 
     /** Returns the subcommand that the first argument names, or else all of them. */

@@ -2,6 +2,8 @@ package io.ltq.cli.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import io.ltq.api.Json;
 import io.ltq.api.Manifest;
 import io.ltq.api.Outcome;
@@ -42,8 +44,14 @@ public final class ManifestCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Manifest manifest = serverOptions.createClient().getManifest(id, outcome, urlPrefix);
-        String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest);
-        System.out.write(Terminal.escapeForStandardOutput(json).getBytes(UTF_8));
+        ObjectWriter writer =
+                Json.MAPPER.writerWithDefaultPrettyPrinter().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+        if (Terminal.isStandardOutput()) {
+            System.out.write(
+                    Terminal.escapeLines(writer.writeValueAsString(manifest)).getBytes(UTF_8));
+        } else {
+            writer.writeValue(System.out, manifest);
+        }
         System.out.println();
         return System.out.checkError() ? ExitCodes.ERROR : ExitCodes.SUCCESS;
     }

@@ -1,0 +1,29 @@
+# Defaults that were unsafe
+
+A reading of every caveat in the documentation found three that described a fault instead of a limit.
+
+## Any audience
+
+A service that shares the cluster's issuer receives its users' tokens, and could replay one to run queries and read results as that user.
+
+| Default | Problem |
+| --- | --- |
+| Require `--audience` | `--issuer` alone is a documented configuration, and every such cluster would stop |
+| Learn the audience from the first token | Whoever calls first decides |
+| Accept only `ltq`, `solid` or no `aud` | A test issuer may set any `aud`, and its tokens cannot be told from another service's |
+| The same, but any audience from an `http://` issuer (chosen) | An `http://` issuer in production stays exposed; the node logs a warning |
+
+The token cannot separate the two cases, but the issuer's URL nearly does: OpenID Connect requires HTTPS, and the keys of a plain HTTP
+issuer are already unprotected. `solid` has to be accepted, because a Solid issuer mints no other. Any pod that receives such a token
+as a bearer token can therefore use it here too; a DPoP-bound one is refused.
+
+## The label only in headers
+
+A result that is saved to a file loses `Ltq-Status`. The body of a partial answer now has a JSON member or a comment, and that of a
+complete one is unchanged. JSON-LD has none: the member made an empty graph, `{}`, malformed, and is no property of the data. In CSV and
+TSV any marker would be a row.
+
+## Formulas in CSV
+
+The SPARQL CSV format cannot mark a value as text, so a value is either exact or safe in a spreadsheet. CSV already loses datatypes and
+languages, and programs have three exact formats, so it is safe. TSV stays exact: it has terms in Turtle syntax and is meant for programs.
