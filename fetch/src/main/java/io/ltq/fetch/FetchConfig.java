@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import io.ltq.fetch.pod.OriginSet;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.security.cert.X509Certificate;
@@ -18,6 +19,10 @@ import java.util.List;
  *     requests and holds a second connection to every stalled pod; turn it on for HTTP/2 pods, a little above their
  *     usual response times, if CPU is spare. See journal/hedging.md
  * @param extraCaCertificates certificates to trust in addition to the platform's
+ * @param directOrigins origins whose HTTP/2 connections end at the pod server itself. A request has reached such a pod
+ *     once a later one is answered, so its permit is free sooner by about a response time, and fewer queries wait for
+ *     one. None by default, because a proxy may forward requests out of order, and its pods could then see more than
+ *     the limit; list the servers that you know to have no proxy. See journal/background-requests.md
  */
 public record FetchConfig(
         long cacheBytes,
@@ -25,7 +30,8 @@ public record FetchConfig(
         int maxConnections,
         Duration maxFlushInterval,
         Duration hedgeDelay,
-        List<X509Certificate> extraCaCertificates) {
+        List<X509Certificate> extraCaCertificates,
+ List<String> directOrigins) {
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
@@ -47,6 +53,21 @@ public record FetchConfig(
         requireRange("The flush interval in milliseconds", maxFlushInterval.toMillis(), 0, MAX_FLUSH_INTERVAL_MS);
         requireRange("The hedge delay in milliseconds", hedgeDelay.toMillis(), 0, Integer.MAX_VALUE);
         extraCaCertificates = List.copyOf(extraCaCertificates);
+        directOrigins = List.copyOf(directOrigins);
+        parseDirectOrigins(directOrigins);
+    }
+
+    /** Creates settings under which every pod server may be behind a proxy. */
+    public FetchConfig(long cacheBytes, int maxDocumentBytes, int maxConnections, Duration maxFlushInterval, Duration hedgeDelay, List<X509Certificate> extraCaCertificates) {
+        this(cacheBytes, maxDocumentBytes, maxConnections, maxFlushInterval, hedgeDelay, extraCaCertificates, List.of());
+    }
+
+    public OriginSet getDirectOriginSet() {
+        return parseDirectOrigins(directOrigins);
+    }
+
+    private static OriginSet parseDirectOrigins(List<String> directOrigins) {
+        return new OriginSet(directOrigins, "--direct-origin");
     }
 
     /** Leaves an eighth of the descriptors to clients, peers and files, and stays within Linux's ephemeral ports. */

@@ -37,6 +37,7 @@ abstract class LoopbackFixture {
     final List<String> resolvedHosts = new CopyOnWriteArrayList<>();
     FetchConfig config = FetchConfig.DEFAULT;
     SendAuthority authority = SendAuthority.EXCLUSIVE;
+    TimeSource timeSource = TimeSource.SYSTEM;
     int fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
     volatile FetchPolicy policy = new FetchPolicy(List.of(), List.of(), List.of(), List.of(), true);
 
@@ -83,7 +84,7 @@ abstract class LoopbackFixture {
     /** Every host name resolves to the loopback address. */
     PodFetcher getFetcher() {
         if (fetcher == null) {
-            fetcher = new PodFetcher(config, () -> policy, authority, group, TimeSource.SYSTEM, eventLoop -> host -> {
+            fetcher = new PodFetcher(config, () -> policy, authority, group, timeSource, eventLoop -> host -> {
                 resolvedHosts.add(host);
                 return CompletableFuture.completedFuture(List.of(NetUtil.LOCALHOST4));
             });

@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import io.ltq.fetch.pod.OriginSet;
 import io.ltq.fetch.FetchConfig;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -7,12 +8,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What the HTTP clients of all event loops share: TLS contexts and the process-wide limits. Thread-safe. */
 public final class ClientResources {
     final TlsContexts tlsContexts;
+    final OriginSet directOrigins;
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong availableBodyBytes;
 
     public ClientResources(FetchConfig config) {
         this.config = config;
+        directOrigins = config.getDirectOriginSet();
         tlsContexts = new TlsContexts(config.extraCaCertificates());
         availableBodyBytes = new AtomicLong(
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));

@@ -60,7 +60,7 @@ public interface Exchange {
 
     /**
      * Reports, once per written request, that it arrives within {@code delayNanos} from now or never. It may follow the
-     * end of the exchange.
+     * end of the exchange. A negative delay says how long ago the request had arrived.
      */
     void onArrivalBounded(long delayNanos);
 

@@ -39,6 +39,7 @@ final class Http2Connection extends Connection {
     private final Int2ObjectOpenHashMap<Transfer> streams = new Int2ObjectOpenHashMap<>();
     private final Http2Liveness liveness = new Http2Liveness();
     private final HpackEncoder encoder;
+    private final boolean direct;
     private final List<Exchange> written = new ArrayList<>();
     private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
     private final List<Exchange> answered = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Http2Connection extends Connection {
 
     Http2Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
+        direct = client.resources.directOrigins.contains(pool.rules.origin());
         encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
         channel.pipeline().addLast(new Http2Reader(this));
         channel.writeAndFlush(Http2Frames.writePreface(channel.alloc().ioBuffer()));
@@ -161,6 +163,9 @@ final class Http2Connection extends Connection {
         }
         liveness.recordAnswer(transfer, client.clock.getNanos());
         if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
+            if (direct) {
+ transfer.boundArrivalByConfirmation();
+ }
             transfer.receiveHead(head);
         }
         if (endOfStream) {

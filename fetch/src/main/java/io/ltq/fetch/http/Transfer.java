@@ -69,6 +69,13 @@ final class Transfer implements Exchange.Handle {
         }
     }
 
+    /** Takes the time of the confirmation, which is in the past, as that of the arrival at the pod itself. */
+    void boundArrivalByConfirmation() {
+        if (isConfirmed()) {
+            boundArrival(confirmedNanos - connection.client.clock.getNanos());
+        }
+    }
+
     boolean hasHead() {
         return head != null;
     }

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Set;
 
 /** A configured list of origins, whose hosts may contain wildcards. Immutable. */
-final class OriginSet {
+public final class OriginSet {
     private final Set<String> exactOrigins = new HashSet<>();
     private final List<UrlPattern> wildcardOrigins = new ArrayList<>();
 
-    OriginSet(List<String> origins, String optionName) {
+    public OriginSet(List<String> origins, String optionName) {
         for (String text : origins) {
             UrlPattern pattern = UrlPattern.parse(text, optionName);
             if (!pattern.getPath().isEmpty()) {
@@ -24,7 +24,7 @@ final class OriginSet {
         }
     }
 
-    boolean contains(String origin) {
+    public boolean contains(String origin) {
         for (UrlPattern pattern : wildcardOrigins) {
             if (pattern.matchesOrigin(origin)) {
                 return true;

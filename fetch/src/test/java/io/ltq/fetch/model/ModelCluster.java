@@ -28,7 +28,7 @@ final class ModelCluster {
     private final List<ModelOwner> owners = new ArrayList<>();
     private final List<EventQueue> executors = new ArrayList<>();
 
-    ModelCluster(World world, int nodeCount, int hopMillis, int backgroundHopMillis) {
+    ModelCluster(World world, int nodeCount, int hopMillis, int backgroundHopMillis, int confirmationMillis) {
         this.world = world;
         this.hopMillis = hopMillis;
         this.backgroundHopMillis = backgroundHopMillis;
@@ -40,7 +40,7 @@ final class ModelCluster {
         for (int node = 0; node < nodeCount; node++) {
             ResponseCache cache = new ResponseCache(CACHE_BYTES, clock);
             for (int loop = 0; loop < LOOPS_PER_NODE; loop++) {
-                owners.add(new ModelOwner(world, locator, cache, clock));
+                owners.add(new ModelOwner(world, locator, cache, clock, confirmationMillis));
                 executors.add(new EventQueue(clock));
             }
         }

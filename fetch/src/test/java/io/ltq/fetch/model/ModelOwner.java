@@ -1,5 +1,6 @@
 package io.ltq.fetch.model;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
@@ -44,9 +45,11 @@ final class ModelOwner implements SchedulerHost {
     private final PodLocator locator;
     private final RunningClock clock;
     private final PodScheduler scheduler;
+    private final long confirmationNanos;
     private final Response response = new Response();
 
-    ModelOwner(World world, PodLocator locator, ResponseCache cache, ModelClock time) {
+    ModelOwner(World world, PodLocator locator, ResponseCache cache, ModelClock time, int confirmationMillis) {
+ this.confirmationNanos = MILLISECONDS.toNanos(confirmationMillis);
         this.world = world;
         this.locator = locator;
         events = new EventQueue(time);
@@ -137,7 +140,7 @@ final class ModelOwner implements SchedulerHost {
             if (response.getLocation() != null) {
                 head.addField("location", response.getLocation());
             }
-            exchange.onArrivalBounded(0);
+            exchange.onArrivalBounded(Math.min(0, sentNanos + confirmationNanos - clock.getNanos()));
             exchange.onComplete(exchange.onHead(head) ? BODY : null);
         }
 

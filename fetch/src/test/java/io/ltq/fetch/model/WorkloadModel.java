@@ -46,6 +46,9 @@ public final class WorkloadModel implements Runnable {
     @Option(names = "--background-hop-ms", description = "The same for a background request.")
     private int backgroundHopMillis;
 
+    @Option(names = "--confirmation-ms", description = "The time in which a --direct-origin confirms a request.")
+    private int confirmationMillis = Integer.MAX_VALUE;
+
     @Option(names = "--query", description = "The only query shape to send.")
     private QueryShape shape;
 
@@ -73,7 +76,7 @@ public final class WorkloadModel implements Runnable {
         World world = new World(
                 new WorldSettings(WorldSettings.DEFAULT_SEED, rate * PODS_PER_RATE, variants, 0),
                 OriginLayout.ofPortRange(false, List.of("pods.test"), 1, 1));
-        cluster = new ModelCluster(world, (int) Math.ceil(rate * NODES_PER_RATE), hopMillis, backgroundHopMillis);
+        cluster = new ModelCluster(world, (int) Math.ceil(rate * NODES_PER_RATE), hopMillis, backgroundHopMillis, confirmationMillis);
         workload = new Workload(world);
         random = new SplittableRandom(loadSeed);
 

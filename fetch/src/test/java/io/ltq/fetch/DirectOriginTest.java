@@ -1,0 +1,65 @@
+package io.ltq.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DirectOriginTest extends LoopbackFixture {
+    private volatile long slowedAtNanos = Long.MAX_VALUE;
+
+    /** Nine responses arrive while the clock runs 50 times too slowly, so only a confirmation frees their permits. */
+    @ParameterizedTest
+    @CsvSource({"HTTP_2,true,20", "HTTP_2,false,11", "HTTP_1,true,11"})
+    void countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin(Protocol protocol, boolean isDirect, int expectedCallCount) {
+        timeSource = new TimeSource() {
+            @Override
+            public long getNanos() {
+                long nowNanos = System.nanoTime();
+ return nowNanos < slowedAtNanos ? nowNanos : slowedAtNanos + (nowNanos - slowedAtNanos) / 50;
+            }
+
+            @Override
+            public long getEpochMillis() {
+                return System.currentTimeMillis();
+            }
+        };
+        TestServer server = startServer(protocol, call -> {});
+        setDirectOrigin(isDirect ? server.getOrigin() : "https://other.test");
+        startQuery(createUrls(21, index -> server.getOrigin() + "/pod/" + index), null);
+        await().until(() -> server.calls.size() == 10);
+        server.calls.get(9).sendTurtle();
+        await().until(() -> server.calls.size() == 11);
+
+        slowedAtNanos = System.nanoTime();
+        server.calls.subList(0, 9).stream().toList().forEach(Call::sendTurtle);
+
+        await().during(Duration.ofMillis(300)).until(() -> server.calls.size() == expectedCallCount);
+    }
+
+    @Test
+    void keepsLimit() {
+        Random random = new Random(1);
+        TestServer server = startServer(Protocol.HTTP_2, call -> call.context().executor().schedule(() -> call.sendTurtle(), random.nextInt(400), MILLISECONDS));
+        setDirectOrigin(server.getOrigin());
+
+        fetchDocuments(createUrls(30, index -> server.getOrigin() + "/pod/" + index), null);
+
+        for (int index = 10; index < 30; index++) {
+            assertThat(server.calls.get(index).arrivalNanos() - server.calls.get(index - 10).arrivalNanos()).isGreaterThan(MILLISECONDS.toNanos(1000));
+        }
+    }
+
+    private void setDirectOrigin(String origin) {
+        config = new FetchConfig(0, 1000, 100, Duration.ZERO, Duration.ZERO, List.of(), List.of(origin));
+    }
+}
