@@ -1,7 +1,7 @@
 package io.ltq.fetch;
 
-import io.ltq.fetch.pod.OriginSet;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.ltq.fetch.pod.OriginSet;
 import java.lang.management.ManagementFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -31,7 +31,7 @@ public record FetchConfig(
         Duration maxFlushInterval,
         Duration hedgeDelay,
         List<X509Certificate> extraCaCertificates,
- List<String> directOrigins) {
+        List<String> directOrigins) {
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
@@ -58,8 +58,21 @@ public record FetchConfig(
     }
 
     /** Creates settings under which every pod server may be behind a proxy. */
-    public FetchConfig(long cacheBytes, int maxDocumentBytes, int maxConnections, Duration maxFlushInterval, Duration hedgeDelay, List<X509Certificate> extraCaCertificates) {
-        this(cacheBytes, maxDocumentBytes, maxConnections, maxFlushInterval, hedgeDelay, extraCaCertificates, List.of());
+    public FetchConfig(
+            long cacheBytes,
+            int maxDocumentBytes,
+            int maxConnections,
+            Duration maxFlushInterval,
+            Duration hedgeDelay,
+            List<X509Certificate> extraCaCertificates) {
+        this(
+                cacheBytes,
+                maxDocumentBytes,
+                maxConnections,
+                maxFlushInterval,
+                hedgeDelay,
+                extraCaCertificates,
+                List.of());
     }
 
     public OriginSet getDirectOriginSet() {

@@ -54,7 +54,11 @@ public final class FetchOptions {
             description = "Plain HTTP origin that speaks HTTP/2. With TLS, the protocol is negotiated.")
     private List<String> http2Origins = new ArrayList<>();
 
-    @Option(names = "--direct-origin", split = ",", paramLabel = "ORIGIN", description = "HTTP/2 origin with no proxy in front of its pods, whose permits can then be reused sooner.")
+    @Option(
+            names = "--direct-origin",
+            split = ",",
+            paramLabel = "ORIGIN",
+            description = "HTTP/2 origin with no proxy in front of its pods, whose permits can then be reused sooner.")
     private List<String> directOrigins = new ArrayList<>();
 
     @Option(names = "--allowed-origins-only", description = "Block every origin that --allow-origin does not list.")
@@ -132,7 +136,8 @@ public final class FetchOptions {
                     requireNonNullElse(maxConnections, defaults.maxConnections()),
                     flushIntervalMs == null ? defaults.maxFlushInterval() : Duration.ofMillis(flushIntervalMs),
                     hedgeDelayMs == null ? defaults.hedgeDelay() : Duration.ofMillis(hedgeDelayMs),
-                    caFile == null ? List.of() : readCertificates(caFile), directOrigins);
+                    caFile == null ? List.of() : readCertificates(caFile),
+                    directOrigins);
         } catch (ArithmeticException e) {
             throw createError("Invalid --max-document-size-mib " + maxDocumentSizeMib + ": out of range");
         } catch (IllegalArgumentException e) {

@@ -20,12 +20,13 @@ class DirectOriginTest extends LoopbackFixture {
     /** Nine responses arrive while the clock runs 50 times too slowly, so only a confirmation frees their permits. */
     @ParameterizedTest
     @CsvSource({"HTTP_2,true,20", "HTTP_2,false,11", "HTTP_1,true,11"})
-    void countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin(Protocol protocol, boolean isDirect, int expectedCallCount) {
+    void countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin(
+            Protocol protocol, boolean isDirect, int expectedCallCount) {
         timeSource = new TimeSource() {
             @Override
             public long getNanos() {
                 long nowNanos = System.nanoTime();
- return nowNanos < slowedAtNanos ? nowNanos : slowedAtNanos + (nowNanos - slowedAtNanos) / 50;
+                return nowNanos < slowedAtNanos ? nowNanos : slowedAtNanos + (nowNanos - slowedAtNanos) / 50;
             }
 
             @Override
@@ -49,13 +50,17 @@ class DirectOriginTest extends LoopbackFixture {
     @Test
     void keepsLimit() {
         Random random = new Random(1);
-        TestServer server = startServer(Protocol.HTTP_2, call -> call.context().executor().schedule(() -> call.sendTurtle(), random.nextInt(400), MILLISECONDS));
+        TestServer server = startServer(
+                Protocol.HTTP_2,
+                call -> call.context().executor().schedule(() -> call.sendTurtle(), random.nextInt(400), MILLISECONDS));
         setDirectOrigin(server.getOrigin());
 
         fetchDocuments(createUrls(30, index -> server.getOrigin() + "/pod/" + index), null);
 
         for (int index = 10; index < 30; index++) {
-            assertThat(server.calls.get(index).arrivalNanos() - server.calls.get(index - 10).arrivalNanos()).isGreaterThan(MILLISECONDS.toNanos(1000));
+            assertThat(server.calls.get(index).arrivalNanos()
+                            - server.calls.get(index - 10).arrivalNanos())
+                    .isGreaterThan(MILLISECONDS.toNanos(1000));
         }
     }
 

@@ -30,6 +30,12 @@ public final class UrlHistory {
     /** A body of this size costs more to transfer again than to store. */
     private static final int ALWAYS_CACHED_BYTES = 64 * 1024;
 
+    /**
+     * A document that is fetched again within this many lifetimes is worth storing. It exceeds 1, because a document in
+     * constant demand is fetched just after each lifetime.
+     */
+    private static final int REUSE_LIFETIME_COUNT = 2;
+
     private static final int SLOT_COUNT = 1 << 18;
     private static final Visibility[] VISIBILITIES = Visibility.values();
 
@@ -78,7 +84,8 @@ public final class UrlHistory {
 
     /** Returns whether {@code response}, not yet recorded, is large or likely to be requested again while usable. */
     public boolean predictsReuse(DocumentUrl url, PodResponse response) {
-        long usableMillis = Math.max(SECONDS.toMillis(response.directives().lifetimeSeconds()), REPETITION_WINDOW_MS);
+        long usableMillis = Math.max(
+                REUSE_LIFETIME_COUNT * SECONDS.toMillis(response.directives().lifetimeSeconds()), REPETITION_WINDOW_MS);
         return (response.scope().isAnonymous() && getResponseAgeMillis(url) < usableMillis)
                 || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
     }

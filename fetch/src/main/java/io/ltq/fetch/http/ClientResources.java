@@ -1,7 +1,7 @@
 package io.ltq.fetch.http;
 
-import io.ltq.fetch.pod.OriginSet;
 import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.pod.OriginSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -164,8 +164,8 @@ final class Http2Connection extends Connection {
         liveness.recordAnswer(transfer, client.clock.getNanos());
         if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
             if (direct) {
- transfer.boundArrivalByConfirmation();
- }
+                transfer.boundArrivalByConfirmation();
+            }
             transfer.receiveHead(head);
         }
         if (endOfStream) {

@@ -24,7 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * document, so a hit shortens a whole query by a round trip, and leaves a permit to those links. See
  * journal/cache-refresh.md.
  *
- * <p>Invariant: refreshes are anonymous background requests, and at most a fixed share of the current demand. A
+ * <p>Invariant: refreshes are anonymous requests, and at most a fixed share of the current demand. A
  * document whose refresh would exceed that share, or fails, is forgotten. Confined to the scheduler's event loop.
  */
 final class CacheRefresher {
@@ -129,7 +129,11 @@ final class CacheRefresher {
                 null,
                 (requestId, result) -> completions.add(() -> finishRefresh(entry, result)),
                 requestId -> completions.add(() -> removeEntry(entry)));
-        Waiter waiter = new Waiter(requester, 0, entry.url, scheduler.host.getLocator(), FetchPriority.BACKGROUND);
+        // A pod in constant demand has no permit for a background request before the response expires.
+        FetchPriority priority = scheduler.clock.getNanos() - entry.lastUseNanos < LEAD_TIME_NANOS
+                ? FetchPriority.NORMAL
+                : FetchPriority.BACKGROUND;
+        Waiter waiter = new Waiter(requester, 0, entry.url, scheduler.host.getLocator(), priority);
         waiter.keepsFresh = true;
         scheduler.counters.addCount(FetchCounter.REFRESHES, 1);
         scheduler.host.resubmitWaiter(waiter);

@@ -89,6 +89,19 @@ final class FairQueue {
         return next != null && next.paced && !hasUserRequests();
     }
 
+    /**
+     * Ends the pacing of all shared requests and returns their number, at least 1. A query needs the last of a pod's
+     * documents, so it waits less if they are fetched together than in turn.
+     */
+    int releasePacedRequests() {
+        int releasedCount = 0;
+        for (PodRequest request : sharedLane) {
+            releasedCount += request.paced && request.state == PodRequest.State.QUEUED ? 1 : 0;
+            request.paced = false;
+        }
+        return Math.max(1, releasedCount);
+    }
+
     /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
     PodRequest removeNext() {
         if (!hasForegroundRequests()) {

@@ -66,6 +66,10 @@ final class Pod {
     long lastSendNanos;
     long nextPacedNanos;
     long meanResponseNanos = MILLISECONDS.toNanos(100);
+
+    /** The mean time from the write of an answered request until its arrival was known. */
+    private long meanArrivalNanos = meanResponseNanos;
+
     long lastResponseNanos;
 
     /** The number of requests that were sent after the last response and timed out or were refused. */
@@ -158,10 +162,11 @@ final class Pod {
 
     /** Returns the mean time between requests when all of {@code permitCount} permits are in constant use. */
     long getSendIntervalNanos(int permitCount) {
-        return (PermitLimiter.RELEASE_DELAY_NANOS + meanResponseNanos) / permitCount;
+        return (PermitLimiter.RELEASE_DELAY_NANOS + meanArrivalNanos) / permitCount;
     }
 
-    void recordResponse(long responseTimeNanos, long nowNanos) {
+    void recordResponse(long responseTimeNanos, long arrivalTimeNanos, long nowNanos) {
+        meanArrivalNanos += (arrivalTimeNanos - meanArrivalNanos) / 8;
         meanResponseNanos += (responseTimeNanos - meanResponseNanos) / 8;
         lastResponseNanos = nowNanos;
         silentTimeoutCount = 0;

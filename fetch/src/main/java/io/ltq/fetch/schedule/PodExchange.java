@@ -35,6 +35,7 @@ final class PodExchange implements Exchange {
     boolean answered;
     boolean hedged;
     private long sentAtMillis;
+    private long latestArrivalNanos;
     private @Nullable Handle handle;
     private @Nullable ResponseHead documentHead;
     private UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
@@ -131,7 +132,7 @@ final class PodExchange implements Exchange {
 
     @Override
     public void onArrivalBounded(long delayNanos) {
-        long latestArrivalNanos = scheduler.clock.updateTime() + delayNanos;
+        latestArrivalNanos = scheduler.clock.updateTime() + delayNanos;
         pod.limiter.recordArrival(latestArrivalNanos);
         scheduler.onArrivalBounded(pod, latestArrivalNanos);
         if (undiscoveredArrival != null) {
@@ -142,7 +143,8 @@ final class PodExchange implements Exchange {
     @Override
     public boolean onHead(ResponseHead head) {
         answered = true;
-        pod.recordResponse(scheduler.clock.getNanos() - startNanos, scheduler.clock.getNanos());
+        pod.recordResponse(
+                scheduler.clock.getNanos() - startNanos, latestArrivalNanos - startNanos, scheduler.clock.getNanos());
         boolean retried = scheduler.retries.tryRetryResponse(request, head);
         scheduler.discovery.inspectResponse(request, head);
         if (retried) {

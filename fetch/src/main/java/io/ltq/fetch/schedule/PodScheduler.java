@@ -266,7 +266,7 @@ public final class PodScheduler {
                 if (nowNanos < pod.nextPacedNanos) {
                     return pod.nextPacedNanos;
                 }
-                pod.nextPacedNanos = nowNanos + pod.getSendIntervalNanos(permitCount);
+                pod.nextPacedNanos = nowNanos + queue.releasePacedRequests() * pod.getSendIntervalNanos(permitCount);
             }
             PodRequest request = queue.removeNext();
             if (request.isNeeded()) {

@@ -59,7 +59,7 @@ final class RequestCoalescer {
         if (token != null && tryJoin(first, pod, waiter, waiter.scope)) {
             return null;
         }
-        boolean anonymous = token == null || shouldAttemptAnonymously(waiter, first);
+        boolean anonymous = token == null || shouldAttemptAnonymously(waiter, first, storedAnonymous);
         if (anonymous && tryJoin(first, pod, waiter, CredentialScope.ANONYMOUS)) {
             return null;
         }
@@ -163,10 +163,14 @@ final class RequestCoalescer {
         return true;
     }
 
-    private boolean shouldAttemptAnonymously(Waiter waiter, @Nullable PodRequest first) {
+    private boolean shouldAttemptAnonymously(
+            Waiter waiter, @Nullable PodRequest first, @Nullable PodResponse storedAnonymous) {
         Visibility visibility = waiter.requiresCredential ? Visibility.RESTRICTED : history.getVisibility(waiter.url);
         if (visibility != Visibility.UNKNOWN) {
             return visibility == Visibility.PUBLIC;
+        }
+        if (storedAnonymous != null && storedAnonymous.canStandIn()) {
+            return true;
         }
         int requestCount = 0;
         for (PodRequest request = first; request != null; request = request.nextForUrl) {

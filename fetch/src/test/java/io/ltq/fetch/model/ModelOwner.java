@@ -1,6 +1,7 @@
 package io.ltq.fetch.model;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
@@ -49,7 +50,7 @@ final class ModelOwner implements SchedulerHost {
     private final Response response = new Response();
 
     ModelOwner(World world, PodLocator locator, ResponseCache cache, ModelClock time, int confirmationMillis) {
- this.confirmationNanos = MILLISECONDS.toNanos(confirmationMillis);
+        this.confirmationNanos = MILLISECONDS.toNanos(confirmationMillis);
         this.world = world;
         this.locator = locator;
         events = new EventQueue(time);

@@ -76,7 +76,8 @@ public final class WorkloadModel implements Runnable {
         World world = new World(
                 new WorldSettings(WorldSettings.DEFAULT_SEED, rate * PODS_PER_RATE, variants, 0),
                 OriginLayout.ofPortRange(false, List.of("pods.test"), 1, 1));
-        cluster = new ModelCluster(world, (int) Math.ceil(rate * NODES_PER_RATE), hopMillis, backgroundHopMillis, confirmationMillis);
+        cluster = new ModelCluster(
+                world, (int) Math.ceil(rate * NODES_PER_RATE), hopMillis, backgroundHopMillis, confirmationMillis);
         workload = new Workload(world);
         random = new SplittableRandom(loadSeed);
 

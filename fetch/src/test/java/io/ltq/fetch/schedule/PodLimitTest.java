@@ -78,6 +78,19 @@ class PodLimitTest {
     }
 
     @Test
+    void skipsQueueOfRefusingPodOnlyBriefly() {
+        pods.responder = arrival -> Reply.of(arrival.timeMs() < 100 ? SimulatedPods.REFUSED : 200, 10);
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 50);
+        pods.runFor(2000);
+        List<Demand> laterDemands = pods.requestDocuments("bob", "/pod/", 20);
+        pods.runFor(2000);
+
+        assertThat(demands.subList(0, 10)).allMatch(demand -> demand.getReason() == Reason.UNREACHABLE);
+        assertThat(demands.subList(10, 50)).allMatch(demand -> demand.getReason() == Reason.POD_UNAVAILABLE);
+        assertThat(laterDemands).allMatch(Demand::isRead);
+    }
+
+    @Test
     void reportsBacklogThatGrewUnderLowDemand() {
         pods.permitCount = 0;
         for (int second = 0; second < 4; second++) {

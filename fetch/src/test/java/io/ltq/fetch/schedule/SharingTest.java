@@ -10,6 +10,7 @@ import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,24 @@ class SharingTest {
         pods.fetchDocument("anonymous2", "/pod/doc");
 
         assertThat(pods.arrivals).hasSize(expectedRequestCount);
+    }
+
+    @Test
+    void fetchesPopularDocumentOncePerLifetimeOnBusyNode() {
+        pods.responder = arrival -> Reply.of(200, 10, "cache-control", "max-age=3", "wac-allow", "public=\"read\"");
+        while (pods.nowMs < 12_000) {
+            pods.requestDocuments(
+                    "other",
+                    IntStream.range(0, 400)
+                            .mapToObj(pod -> "/" + pods.nowMs + "-" + pod + "/doc")
+                            .toList());
+            pods.requestDocuments("user" + pods.nowMs, "/popular/", 1);
+            pods.runFor(100);
+        }
+
+        assertThat(pods.arrivals)
+                .filteredOn(arrival -> arrival.path().startsWith("/popular/") && arrival.timeMs() > 1000)
+                .hasSize(3);
     }
 
     @Test

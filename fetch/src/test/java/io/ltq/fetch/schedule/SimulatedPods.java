@@ -20,6 +20,7 @@ import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -36,6 +37,9 @@ import java.util.stream.IntStream;
 final class SimulatedPods implements SchedulerHost, TimeSource {
     static final String ORIGIN = "https://pods.test";
     static final int NEVER = 1_000_000;
+
+    /** The status of a reply that resets the stream. */
+    static final int REFUSED = 0;
 
     /** {@code fields} alternates names and values. A null body echoes the Authorization field. */
     record Reply(int status, int delayMs, String body, String... fields) {
@@ -268,6 +272,11 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                 return;
             }
             ended = true;
+            if (reply.status() == REFUSED) {
+                cancelExchange();
+                exchange.onFailure(Failure.UNREACHABLE);
+                return;
+            }
             ResponseHead head = new ResponseHead(reply.status());
             head.addField("content-type", "text/turtle");
             for (int index = 0; index < reply.fields().length; index += 2) {
