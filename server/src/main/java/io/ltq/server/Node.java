@@ -79,8 +79,9 @@ final class Node implements AutoCloseable {
         this.resources = resources;
         NodeOptions options = config.options();
         TimeSource time = TimeSource.SYSTEM;
-        EventLoopGroup networkLoops = createEventLoops("ltq-network");
-        EventLoopGroup queryLoops = createEventLoops("ltq-query");
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        EventLoopGroup networkLoops = createEventLoops(coreCount - coreCount / 4, "ltq-network");
+        EventLoopGroup queryLoops = createEventLoops(coreCount - coreCount / 2, "ltq-query");
 
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
@@ -202,9 +203,8 @@ final class Node implements AutoCloseable {
                 .andThen(new StaticResources()::addRoutes));
     }
 
-    /** Creates one event loop for every two cores. */
-    private EventLoopGroup createEventLoops(String threadName) {
-        int loopCount = (Runtime.getRuntime().availableProcessors() + 1) / 2;
+    private EventLoopGroup createEventLoops(int loopCount, String threadName) {
+
         EventLoopGroup group = Transports.createEventLoopGroup(loopCount, threadName);
         resources.<AutoCloseable>addResource(
                 () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
