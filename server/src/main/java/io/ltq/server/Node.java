@@ -5,6 +5,7 @@ import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.cluster.peer.ClusterFetcher;
+import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
@@ -96,7 +97,7 @@ final class Node implements AutoCloseable {
                 config.api().certificates(),
                 options.cluster.getMaxFlushInterval());
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
-                peerConfig, membership, podFetcher::openSession, () -> loadSource.get(), networkLoops, time));
+                peerConfig, membership, LocalFetcher.of(podFetcher), () -> loadSource.get(), networkLoops, time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
         engine = new QueryEngine(
                 EngineConfig.DEFAULT,

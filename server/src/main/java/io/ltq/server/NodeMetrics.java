@@ -116,6 +116,10 @@ final class NodeMetrics implements AutoCloseable {
         addGauge("ltq.fetch.open.connections", "Connections to pods", podFetcher::getConnectionCount);
         addGauge("ltq.fetch.cache.bytes", "Size of the response cache", podFetcher::getCacheBytes);
         addGauge("ltq.peer.open.connections", "Connections to other nodes", clusterFetcher::getConnectionCount);
+        addGauge(
+                "ltq.peer.queued.requests",
+                "Requests that wait because their owner holds too many",
+                clusterFetcher::getQueuedRequestCount);
     }
 
     void bindMembership(ZooKeeperMembership membership) {

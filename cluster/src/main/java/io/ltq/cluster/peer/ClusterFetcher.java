@@ -17,6 +17,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,15 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
 
     public int getConnectionCount() {
         return network.getConnectionCount();
+    }
+
+    /** Returns the number of requests that wait at this node because their owners hold too many. */
+    public long getQueuedRequestCount() {
+        return context.membership().getMembers().stream()
+                .map(this::findSender)
+                .filter(Objects::nonNull)
+                .mapToLong(RequestSender::getQueuedCount)
+                .sum();
     }
 
     public long getCount(PeerCounter counter) {

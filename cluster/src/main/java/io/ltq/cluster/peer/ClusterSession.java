@@ -72,7 +72,7 @@ final class ClusterSession implements FetchSession {
         closed = true;
         router.removeSession(this);
         localSession.close();
-        senders.forEach(sender -> sender.closeSession(id));
+        senders.forEach(sender -> sender.closeSession(this));
         openRequests.streamRequests().forEach(request -> removeRequest(request.slot));
     }
 

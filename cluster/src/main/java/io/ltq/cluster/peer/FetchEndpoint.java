@@ -19,6 +19,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.LARGE_RESULT -> sender.readLargeResult(input);
             case Frames.RETURNED -> sender.readReturnedRequest(input);
             case Frames.FAULT_DELAY -> sender.readFaultDelay(input);
+            case Frames.OPEN_COUNT -> sender.readOpenCount(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             default -> {
                 // A frame that a later release added.
@@ -30,11 +31,12 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
     public void onBatchEnd() {
         server.flushSessions();
         sender.deliverResults();
-        sender.sendBacklog();
+        sender.sendQueuedRequests();
     }
 
     @Override
     public void onTick() {
+        server.reportOpenCount();
         server.reportFaultDelays();
         sender.recordStallDelay();
     }

@@ -3,11 +3,28 @@ package io.ltq.cluster.peer;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.fetch.PodFetcher;
 import java.util.function.IntConsumer;
 
 /** Fetches from the pods that this node owns. Thread-safe. */
-@FunctionalInterface
 public interface LocalFetcher {
     /** The id of a request whose pod belongs to another node goes to {@code returnListener} instead of a result. */
     FetchSession openSession(FetchContext context, FetchListener listener, IntConsumer returnListener);
+
+    /** Returns the number of requests of all sessions that have no result yet. */
+    long getOpenRequestCount();
+
+    static LocalFetcher of(PodFetcher podFetcher) {
+        return new LocalFetcher() {
+            @Override
+            public FetchSession openSession(FetchContext context, FetchListener listener, IntConsumer returnListener) {
+                return podFetcher.openSession(context, listener, returnListener);
+            }
+
+            @Override
+            public long getOpenRequestCount() {
+                return podFetcher.getOpenDocumentCount();
+            }
+        };
+    }
 }

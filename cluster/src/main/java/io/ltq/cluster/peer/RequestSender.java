@@ -16,24 +16,21 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The executor's side of one connection. It holds each request until its result arrives, and gives it back to the
  * router if the connection closes first.
  *
- * <p>{@link #sendRequests}, {@link #releaseCapacity} and {@link #closeSession} are thread-safe. The other methods run on
- * the connection's event loop.
+ * <p>{@link #sendRequests}, {@link #releaseCapacity}, {@link #getQueuedCount} and {@link #closeSession} are thread-safe. The
+ * other methods run on the connection's event loop.
  */
 final class RequestSender {
-    /** Bounds what one executor can make an owner queue, results included. */
-    static final int MAX_OPEN_REQUESTS = 1 << 16;
 
     /** A message is encoded whole, so its size adds to the buffer memory that a slow owner can occupy. */
     private static final int MAX_REQUESTS_PER_MESSAGE = 32;
+
+    private static final int MAX_QUEUED_REQUESTS_PER_MESSAGE = 4096;
 
     private final PeerConnection connection;
     private final TransportContext context;
@@ -42,10 +39,7 @@ final class RequestSender {
     private final FetchCodec codec = new FetchCodec();
     private final List<ReceivedResult> receivedResults = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
-    private final AtomicInteger openRequestCount = new AtomicInteger();
-
-    /** The requests beyond {@link #MAX_OPEN_REQUESTS}. */
-    private final Queue<OpenRequest> backlog = new ConcurrentLinkedQueue<>();
+    private final RequestWindow window;
 
     /** The sessions whose context the owner has; used only while writing frames. */
     private final LongSet announcedSessionIds = new LongOpenHashSet();
@@ -62,6 +56,7 @@ final class RequestSender {
         this.context = context;
         this.router = router;
         this.bodyDownloader = bodyDownloader;
+        this.window = new RequestWindow(countExecutors(context));
         this.lastTickNanos = context.time().getNanos();
     }
 
@@ -82,11 +77,15 @@ final class RequestSender {
     }
 
     void releaseCapacity() {
-        openRequestCount.decrementAndGet();
+        window.closeRequest();
     }
 
-    void closeSession(long sessionId) {
-        connection.sendMessage(output -> writeCloseSession(output, sessionId), false);
+    int getQueuedCount() {
+        return window.getQueuedCount();
+    }
+
+    void closeSession(ClusterSession session) {
+        connection.sendMessage(output -> writeCloseSession(output, session), false);
     }
 
     void readResult(ByteBuf input) {
@@ -150,16 +149,17 @@ final class RequestSender {
                     .filter(session -> session.streamRequests(this).findAny().isPresent())
                     .forEach(session -> session.recordFaultDelay(stallNanos));
         }
-        backlog.stream()
-                .map(request -> request.session)
-                .distinct()
+        window.listQueuedSessions()
                 .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
     }
 
-    void sendBacklog() {
-        for (int count = MAX_OPEN_REQUESTS - openRequestCount.get(); count > 0 && !backlog.isEmpty(); count--) {
-            OpenRequest request = backlog.remove();
-            sendRequests(request.session, List.of(request));
+    void readOpenCount(ByteBuf input) {
+        window.updateSize(input.readLong(), countExecutors(context));
+    }
+
+    void sendQueuedRequests() {
+        if (window.canAdmitQueuedRequests()) {
+            connection.sendMessage(this::writeQueuedRequests, false);
         }
     }
 
@@ -172,7 +172,7 @@ final class RequestSender {
                 session.retryRequest(request.slot);
             });
         }
-        backlog.forEach(router::retryRequest);
+        window.drainQueue().forEach(router::retryRequest);
     }
 
     /** The result of a closed session is decoded too, since the codec has state. */
@@ -196,24 +196,29 @@ final class RequestSender {
         if (!announced && !session.addSender(this)) {
             return;
         }
-        // Only this method raises the count, under the connection's lock.
-        int sentCount = Math.min(requests.size(), MAX_OPEN_REQUESTS - openRequestCount.get());
-        openRequestCount.addAndGet(sentCount);
-        for (int index = 0; index < requests.size(); index++) {
-            if (index < sentCount) {
-                session.addRequest(requests.get(index), this, lastTickNanos);
-            } else {
-                backlog.add(requests.get(index));
-            }
-        }
-        // Every request has a holder by now, so a failure to encode one loses none.
+        List<OpenRequest> admitted = requests.subList(0, window.admitRequests(requests));
+        holdRequests(admitted);
         if (!announced) {
             writeOpenSession(output, session);
         }
-        for (int index = 0; index < sentCount; index++) {
-            writeRequest(output, requests.get(index));
-        }
-        context.counters().addCount(PeerCounter.REQUESTS_SENT, sentCount);
+        admitted.forEach(request -> writeRequest(output, request));
+    }
+
+    /** Their sessions are open at the owner, because closing one there drops its queued requests. */
+    private void writeQueuedRequests(ByteBuf output) {
+        List<OpenRequest> admitted = window.admitQueuedRequests(MAX_QUEUED_REQUESTS_PER_MESSAGE);
+        holdRequests(admitted);
+        admitted.forEach(request -> writeRequest(output, request));
+    }
+
+    /** Must precede encoding, whose failure closes the connection and so retries only the requests that it holds. */
+    private void holdRequests(List<OpenRequest> requests) {
+        requests.forEach(request -> request.session.addRequest(request, this, lastTickNanos));
+        context.counters().addCount(PeerCounter.REQUESTS_SENT, requests.size());
+    }
+
+    private static int countExecutors(TransportContext context) {
+        return Math.max(1, context.membership().getMembers().size() - 1);
     }
 
     private static void writeRequest(ByteBuf output, OpenRequest request) {
@@ -244,9 +249,10 @@ final class RequestSender {
         }
     }
 
-    private void writeCloseSession(ByteBuf output, long sessionId) {
-        if (announcedSessionIds.remove(sessionId)) {
-            Frames.writeFrame(output, Frames.CLOSE_SESSION, sessionId);
+    private void writeCloseSession(ByteBuf output, ClusterSession session) {
+        if (announcedSessionIds.remove(session.getId())) {
+            window.removeSession(session);
+            Frames.writeFrame(output, Frames.CLOSE_SESSION, session.getId());
         }
     }
 

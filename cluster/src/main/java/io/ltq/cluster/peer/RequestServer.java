@@ -97,6 +97,13 @@ final class RequestServer {
         unflushedSessions.clear();
     }
 
+    void reportOpenCount() {
+        if (!sessions.isEmpty()) {
+            connection.sendMessage(
+                    output -> Frames.writeFrame(output, Frames.OPEN_COUNT, localFetcher.getOpenRequestCount()), false);
+        }
+    }
+
     void reportFaultDelays() {
         for (ServedSession session : sessions.values()) {
             long increaseNanos = session.localSession.getFaultDelayNanos() - session.reportedDelayNanos;

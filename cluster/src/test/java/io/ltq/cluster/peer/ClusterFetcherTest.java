@@ -26,6 +26,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -263,13 +264,13 @@ class ClusterFetcherTest {
     void boundsOpenRequestsAtOwnerAndAnswersAll() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);
-        int requestCount = RequestSender.MAX_OPEN_REQUESTS + 5000;
+        int requestCount = RequestWindow.MAX_SIZE + 5000;
         for (int count = 0; count < requestCount; count++) {
             sendRequest(session);
         }
         await().atMost(TIMEOUT)
                 .during(Duration.ofMillis(300))
-                .until(() -> ownerPods.requests.size() == RequestSender.MAX_OPEN_REQUESTS);
+                .until(() -> ownerPods.requests.size() == RequestWindow.MAX_SIZE);
 
         Fetched document = createDocument(1000, 0);
         for (int count = 0; count < requestCount; count++) {
@@ -277,6 +278,47 @@ class ClusterFetcherTest {
         }
 
         waitUntil(() -> results.size() == requestCount);
+    }
+
+    @Test
+    void fullOwnerReceivesQueuedRequestsByPriorityAndAge() throws Exception {
+        startNodes(null);
+        FetchSession older = openSession(60);
+        FetchSession newer = openSession(60);
+        FetchSession closed = openSession(60);
+        List<Request> openRequests = fillWindow(older);
+        sendRequest(older, "/4", FetchPriority.BACKGROUND);
+        sendRequest(newer, "/3", FetchPriority.NORMAL);
+        sendRequest(closed, "/0", FetchPriority.URGENT);
+        sendRequest(older, "/2", FetchPriority.NORMAL);
+        sendRequest(newer, "/1", FetchPriority.URGENT);
+        closed.close();
+        waitUntil(() -> newer.getFaultDelayNanos() > Duration.ofMillis(300).toNanos());
+        waitUntil(() -> executor.fetcher.getQueuedRequestCount() == 4);
+        assertThat(ownerPods.requests).isEmpty();
+
+        for (int rank = 1; rank <= 3; rank++) {
+            openRequests.get(rank).complete(ABSENT);
+            assertThat(ownerPods.takeRequest().url()).isEqualTo(URL + "/" + rank);
+        }
+        assertThat(executor.fetcher.getQueuedRequestCount()).isEqualTo(1);
+        ownerPods.openRequestCount = openRequests.size();
+
+        assertThat(ownerPods.takeRequest().url()).isEqualTo(URL + "/4");
+    }
+
+    @Test
+    void queuedRequestsOfCrashedOwnerGoToItsSuccessor() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+        fillWindow(session);
+        sendRequest(session);
+        waitUntil(() -> executor.fetcher.getQueuedRequestCount() == 1);
+
+        owner.fetcher.close();
+        replaceOwner();
+
+        waitUntil(() -> results.size() == nextRequestId);
     }
 
     @Test
@@ -328,8 +370,26 @@ class ClusterFetcherTest {
         });
     }
 
+    /** Makes the owner report that it is full, sends this executor's share of its capacity, and returns those requests. */
+    private List<Request> fillWindow(FetchSession session) throws InterruptedException {
+        ownerPods.openRequestCount = RequestWindow.OWNER_CAPACITY;
+        int share = RequestWindow.OWNER_CAPACITY / 2;
+        for (int count = 0; count < share; count++) {
+            sendRequest(session);
+        }
+        List<Request> requests = new ArrayList<>();
+        while (requests.size() < share) {
+            requests.add(ownerPods.takeRequest());
+        }
+        return requests;
+    }
+
     private int sendRequest(FetchSession session) {
-        session.requestDocument(nextRequestId, URL, FetchPriority.NORMAL);
+        return sendRequest(session, "", FetchPriority.NORMAL);
+    }
+
+    private int sendRequest(FetchSession session, String urlSuffix, FetchPriority priority) {
+        session.requestDocument(nextRequestId, URL + urlSuffix, priority);
         session.flushRequests();
         return nextRequestId++;
     }

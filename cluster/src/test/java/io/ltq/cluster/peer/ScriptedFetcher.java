@@ -32,11 +32,17 @@ final class ScriptedFetcher implements LocalFetcher {
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
     volatile long faultDelayNanos;
+    volatile long openRequestCount;
 
     Request takeRequest() throws InterruptedException {
         Request request = requests.poll(PeerTestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertThat(request).as("next request").isNotNull();
         return request;
+    }
+
+    @Override
+    public long getOpenRequestCount() {
+        return openRequestCount;
     }
 
     @Override

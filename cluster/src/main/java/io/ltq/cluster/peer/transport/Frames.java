@@ -56,6 +56,9 @@ public final class Frames {
     /** To the owner: the predicates of the sessions that are opened from now on. Until then, they need whole bodies. */
     public static final byte USE_PREDICATES = 16;
 
+    /** To the executor, while it has sessions: the number of requests that the owner holds for all nodes. */
+    public static final byte OPEN_COUNT = 17;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */

@@ -1,0 +1,118 @@
+package io.ltq.cluster.peer;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Limits the open requests of one connection, so that a slow owner's backlog waits at the executors instead of filling
+ * its heap. See journal/peer-transport.md.
+ *
+ * <p>A connection may always use an equal share of {@link #OWNER_CAPACITY}. It may use more while the owner reports free
+ * capacity, so that requests that wait for a slow pod do not hold up the others. An owner therefore holds at most about
+ * twice its capacity.
+ *
+ * <p>Thread-safe, with {@link #admitRequests} and {@link #admitQueuedRequests} called under the connection's lock.
+ */
+final class RequestWindow {
+    /** Five times what an owner has open at 400 homepages a second on 60 nodes. */
+    static final int OWNER_CAPACITY = 100_000;
+
+    static final int MAX_SIZE = 1 << 16;
+
+    /** Among equal priorities the oldest query goes first, because only the end of a query frees its memory. */
+    private static final Comparator<OpenRequest> QUEUE_ORDER = Comparator.comparing(
+                    (OpenRequest request) -> request.priority)
+            .thenComparingLong(request -> request.session.getId())
+            .thenComparingInt(request -> request.slot);
+
+    private final AtomicInteger openCount = new AtomicInteger();
+    private volatile int size;
+
+    // Guarded by this.
+    private final Queue<OpenRequest> queue = new PriorityQueue<>(QUEUE_ORDER);
+    private final Map<ClusterSession, Integer> queuedCountsBySession = new HashMap<>();
+    private volatile int queuedCount;
+
+    RequestWindow(int executorCount) {
+        size = Math.min(MAX_SIZE, OWNER_CAPACITY / executorCount);
+    }
+
+    /** Adapts to an owner that has {@code ownerOpenCount} open requests from {@code executorCount} other nodes and itself. */
+    void updateSize(long ownerOpenCount, int executorCount) {
+        long grownSize = openCount.get() + (OWNER_CAPACITY - ownerOpenCount) / executorCount;
+        size = (int) Math.min(MAX_SIZE, Math.max(OWNER_CAPACITY / executorCount, grownSize));
+    }
+
+    /** Opens as many of the first {@code requests} as fit, returns their number and queues the others. */
+    int admitRequests(List<OpenRequest> requests) {
+        int admittedCount = queuedCount > 0 ? 0 : Math.min(requests.size(), getFreeCount());
+        openCount.addAndGet(admittedCount);
+        for (int index = admittedCount; index < requests.size(); index++) {
+            queueRequest(requests.get(index));
+        }
+        return admittedCount;
+    }
+
+    boolean canAdmitQueuedRequests() {
+        return queuedCount > 0 && getFreeCount() > 0;
+    }
+
+    /** Opens and returns the first queued requests that fit, at most {@code maxCount}. */
+    synchronized List<OpenRequest> admitQueuedRequests(int maxCount) {
+        List<OpenRequest> admitted = new ArrayList<>();
+        for (int count = Math.min(maxCount, getFreeCount()); count > 0 && !queue.isEmpty(); count--) {
+            admitted.add(removeFirstRequest());
+        }
+        openCount.addAndGet(admitted.size());
+        return admitted;
+    }
+
+    void closeRequest() {
+        openCount.decrementAndGet();
+    }
+
+    /** Drops the queued requests of {@code session}. */
+    synchronized void removeSession(ClusterSession session) {
+        if (queuedCountsBySession.remove(session) != null) {
+            queue.removeIf(request -> request.session.equals(session));
+            queuedCount = queue.size();
+        }
+    }
+
+    /** Removes and returns all queued requests. */
+    synchronized List<OpenRequest> drainQueue() {
+        return Stream.generate(this::removeFirstRequest).limit(queue.size()).toList();
+    }
+
+    int getQueuedCount() {
+        return queuedCount;
+    }
+
+    synchronized List<ClusterSession> listQueuedSessions() {
+        return List.copyOf(queuedCountsBySession.keySet());
+    }
+
+    private int getFreeCount() {
+        return Math.max(0, size - openCount.get());
+    }
+
+    private synchronized void queueRequest(OpenRequest request) {
+        queue.add(request);
+        queuedCountsBySession.merge(request.session, 1, Integer::sum);
+        queuedCount = queue.size();
+    }
+
+    private OpenRequest removeFirstRequest() {
+        OpenRequest request = queue.remove();
+        queuedCountsBySession.computeIfPresent(request.session, (session, count) -> count == 1 ? null : count - 1);
+        queuedCount = queue.size();
+        return request;
+    }
+}
