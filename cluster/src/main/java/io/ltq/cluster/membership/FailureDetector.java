@@ -16,19 +16,23 @@ import org.jspecify.annotations.Nullable;
  * election, a slow disk or a pause of this node therefore makes no member look silent.
  */
 final class FailureDetector {
+    /** A removal before the lease expires is safe, because the view records the rest of the lease. */
+    private static final int UNREACHABLE_RENEWAL_COUNT = 3;
+
     /** A member's last heartbeat, which was written at least {@code durationNanos} ago. */
     record Silence(StoredHeartbeat lastHeartbeat, long durationNanos) {}
 
     /** A heartbeat and the times at which this node first read it. */
-    private record Observation(
-            StoredHeartbeat stored, long atNanos, long atAvailableNanos, int outageCount, boolean renewed) {}
+    private record Observation(StoredHeartbeat stored, long atNanos, long atAvailableNanos, boolean renewed) {}
 
     private final MembershipConfig config;
     private final Map<Integer, Observation> observations = new HashMap<>();
     private Set<Integer> lastReadIds = Set.of();
     private long availableNanos;
     private long lastResponseNanos;
-    private int outageCount;
+
+    /** A heartbeat first read before this available time may have been written before the last outage. */
+    private long outageRecoveryNanos;
 
     FailureDetector(MembershipConfig config, long nowNanos) {
         this.config = config;
@@ -41,7 +45,7 @@ final class FailureDetector {
         lastResponseNanos = nowNanos;
         availableNanos += Math.min(gapNanos, 2 * config.getRenewalInterval().toNanos());
         if (gapNanos > config.lease().toNanos()) {
-            outageCount++;
+            outageRecoveryNanos = availableNanos + config.removalTimeout().toNanos();
         }
     }
 
@@ -49,7 +53,7 @@ final class FailureDetector {
         heartbeats.forEach((id, stored) -> {
             Observation previous = observations.get(id);
             if (previous == null || stored.version() > previous.stored().version()) {
-                observations.put(id, new Observation(stored, nowNanos, availableNanos, outageCount, previous != null));
+                observations.put(id, new Observation(stored, nowNanos, availableNanos, previous != null));
             }
         });
         observations.keySet().retainAll(Set.copyOf(view.listRegistrationIds()));
@@ -70,13 +74,13 @@ final class FailureDetector {
         return observation != null && observation.renewed();
     }
 
-    /** Returns whether the lease of some member in the last read has expired. */
+    /** Returns whether some member in the last read would be removed if it were unreachable. */
     boolean hasOverdueMember(long nowNanos) {
         return lastReadIds.stream().anyMatch(id -> findSilence(id, true, nowNanos) != null);
     }
 
     /**
-     * Returns the member's silence if it justifies a removal. An expired lease suffices for a member that is also
+     * Returns the member's silence if it justifies a removal. A few missed renewals suffice for a member that is also
      * {@code unreachable}. After an outage the timeout doubles, because members reconnect at different times.
      */
     @Nullable
@@ -86,8 +90,8 @@ final class FailureDetector {
             return null;
         }
         long timeoutNanos = unreachable
-                ? config.lease().toNanos()
-                : config.removalTimeout().toNanos() * (observation.outageCount() == outageCount ? 1 : 2);
+                ? UNREACHABLE_RENEWAL_COUNT * config.getRenewalInterval().toNanos()
+                : config.removalTimeout().toNanos() * (observation.atAvailableNanos() < outageRecoveryNanos ? 2 : 1);
         return availableNanos - observation.atAvailableNanos() >= timeoutNanos
                 ? new Silence(observation.stored(), nowNanos - observation.atNanos())
                 : null;

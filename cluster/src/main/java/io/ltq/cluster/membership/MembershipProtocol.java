@@ -178,10 +178,12 @@ final class MembershipProtocol {
         advancePhase(Phase.RUNNING);
     }
 
+    /** Publishes the acknowledgement at once, because it shortens the wait of the next owners. */
     private void acknowledgeLayout(ClusterView view) {
         if (isCurrentCluster(view)) {
             acknowledgedLayoutVersion =
                     Math.max(acknowledgedLayoutVersion, view.layout().version());
+            renewLease();
         }
     }
 

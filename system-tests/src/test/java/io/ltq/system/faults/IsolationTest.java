@@ -129,12 +129,13 @@ class IsolationTest {
         client.cancelQuery(id);
     }
 
-    /** At ten requests a second, the query outlasts its credential. */
+    /** At ten requests a second, the query outlasts its credential, and the default deadline. */
     @Test
     void listsPrivateDocumentsAsFailedOnceTheCredentialHasExpired() {
         int viewer = VIEWERS.get(0);
         QueryRequest request = UserQuery.newRequestBuilder("SELECT * { ?post <" + World.VOCABULARY + "text> ?text }")
                 .setSeeds(UserQuery.listPostUrls(deployment.getWorld(), viewer, 80))
+                .setTimeoutMs(20_000)
                 .setPodCredential(new PodCredential.Bearer(mintToken(viewer, Duration.ofSeconds(4))))
                 .build();
 

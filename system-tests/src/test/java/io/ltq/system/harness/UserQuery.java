@@ -14,10 +14,9 @@ import java.util.stream.IntStream;
 /** A request and the user who sends it. */
 public record UserQuery(int viewer, QueryRequest request) {
     /**
-     * Multiplies the default timeouts. A pod may take 2.5 s of the default 3 s, which leaves too little for a machine
-     * that also runs the pods, the clients and other clusters.
+     * Multiplies the default timeouts, for a machine that starves the simulator: a pod may take 2.5 s of the default 3 s.
      */
-    private static final int TIMEOUT_SCALE = Integer.getInteger("ltq.faults.timeoutScale", 2);
+    private static final int TIMEOUT_SCALE = Integer.getInteger("ltq.faults.timeoutScale", 1);
 
     /** Draws a homepage query of the reference mix. */
     public static UserQuery sampleHomepage(World world, RandomGenerator random) {
