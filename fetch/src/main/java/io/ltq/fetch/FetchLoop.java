@@ -36,6 +36,11 @@ final class FetchLoop implements SchedulerHost {
 
     private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
     private static final int PREFETCH_BATCH_SIZE = 128;
+    /**
+     * For how long after a tick new requests are accepted. Other threads can fill the inbox faster than an overloaded loop
+     * drains it, and that must not keep the loop from sending requests and reading responses.
+     */
+    private static final long ACCEPT_WINDOW_NANOS = RunningClock.MAX_TICK_NANOS;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
@@ -51,6 +56,7 @@ final class FetchLoop implements SchedulerHost {
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
     private volatile boolean batching;
+    private long acceptUntilNanos;
     private boolean closed;
 
     /** The parts that all loops of a fetcher share. */
@@ -156,17 +162,22 @@ final class FetchLoop implements SchedulerHost {
             client.sendRequests(!batching);
         } finally {
             workScheduled.set(false);
-            if (!inbox.isEmpty()) {
+            if (!inbox.isEmpty() && isAccepting()) {
                 scheduleWork();
             }
         }
     }
 
+    private boolean isAccepting() {
+        return clock.getMonotonicNanos() - acceptUntilNanos < 0;
+    }
+
     private void drainInbox() {
-        for (List<Waiter> waiters = inbox.poll(); waiters != null; waiters = inbox.poll()) {
+        for (List<Waiter> waiters; isAccepting() && (waiters = inbox.poll()) != null; ) {
             batch.addAll(waiters);
             if (batch.size() >= PREFETCH_BATCH_SIZE) {
                 acceptBatch();
+                clock.updateTime();
             }
         }
         acceptBatch();
@@ -224,6 +235,8 @@ final class FetchLoop implements SchedulerHost {
         eventLoop.schedule(
                 this::runTick, periodNanos - Math.floorMod(clock.getMonotonicNanos(), periodNanos), NANOSECONDS);
         scheduler.runTimers();
+        clock.updateTime();
+        acceptUntilNanos = clock.getMonotonicNanos() + ACCEPT_WINDOW_NANOS;
         drainInbox();
         client.maintainConnections();
         client.sendRequests(true);

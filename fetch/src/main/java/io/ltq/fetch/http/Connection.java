@@ -136,10 +136,7 @@ abstract class Connection {
         boolean pathFailed = cause instanceof Errors.NativeIoException error
                 && error.expectedErr() != Errors.ERRNO_ECONNRESET_NEGATIVE
                 && error.expectedErr() != Errors.ERRNO_EPIPE_NEGATIVE;
-        if (pathFailed && !closed) {
-            pool.handlePathFailure();
-        }
-        closeConnection(pathFailed ? Failure.INTERRUPTED : null);
+        closeConnection(pathFailed && !closed ? pool.handlePathFailure() : null);
     }
 
     private void endWrite(ChannelFuture write, List<Exchange> exchanges) {

@@ -15,7 +15,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -57,10 +56,6 @@ public final class Connector implements AutoCloseable {
                 .disableResolver()
                 // Closing, also by the death of this process, discards what the kernel would otherwise retransmit.
                 .option(ChannelOption.SO_LINGER, 0);
-        if (Transports.isEpoll()) {
-            // The handshake's last acknowledgement then travels with the first request.
-            bootstrap.option(EpollChannelOption.TCP_QUICKACK, false);
-        }
     }
 
     /**

@@ -11,6 +11,8 @@ public enum Failure {
     STALE_CONNECTION,
     /** The connection was lost or the stream refused for a reason that need not concern this request. */
     INTERRUPTED,
+    /** TCP gave up on the connection although the origin still answers: the path or its listen backlog is full. */
+    CONGESTION,
     /** This process reset the connection because it lost the authority for one of its requests. */
     AUTHORITY_LOST,
     /** Other large bodies in transfer use up the memory for them. */

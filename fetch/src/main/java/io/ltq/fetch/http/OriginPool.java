@@ -138,17 +138,18 @@ final class OriginPool {
         removeIfUnused();
     }
 
-    /** Reacts to a connection on which TCP has given up, before that connection is removed. */
-    void handlePathFailure() {
+    /** Reacts to a connection on which TCP has given up, and returns the failure of its requests. */
+    Failure handlePathFailure() {
         long nowNanos = client.clock.updateTime();
         if (nowNanos - roundTrips.getLastReceiptNanos() < MAX_CONGESTED_SILENCE_NANOS) {
             congestedUntilNanos = nowNanos + CONGESTION_GRACE_NANOS;
-        } else if (!multiplexed) {
-            // Each idle connection to a lost host would hold a retry until TCP gives up again.
-            while (!available.isEmpty()) {
-                available.getLast().closeConnection(Failure.INTERRUPTED);
-            }
+            return Failure.CONGESTION;
         }
+        // Each idle connection to a lost host would hold a retry until TCP gives up again.
+        while (!multiplexed && !available.isEmpty()) {
+            available.getLast().closeConnection(Failure.INTERRUPTED);
+        }
+        return Failure.INTERRUPTED;
     }
 
     private long getConnectTimeoutNanos() {
@@ -212,30 +213,43 @@ final class OriginPool {
         client.scheduleDispatch(this, false);
     }
 
-    /** The exchanges fail only if the origin is at fault and neither has nor has meanwhile accepted a connection. */
     private void handleConnectError(Throwable error, Attempt attempt) {
         client.resources.releaseConnection();
         LOG.debug("Cannot connect to {}: {}", rules.origin(), error.toString());
+        long nowNanos = client.clock.getNanos();
         boolean acceptedOthers = lastEstablishedNanos >= attempt.startNanos();
-        boolean abandonedEarly =
+        boolean replaced =
                 error instanceof TimeoutException && attempt.timeoutNanos() < Connector.CONNECT_TIMEOUT_NANOS;
-        if (abandonedEarly && !acceptedOthers) {
-            pacer.recordConnectTime(client.clock.getNanos() - attempt.startNanos());
-        }
-        long stalledNanos = client.clock.getStalledNanos() - attempt.stalledNanos();
-        boolean localFault = error instanceof ChannelException
-                || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4
-                || (error instanceof TimeoutException && client.congestion.isCongested(client.clock.getNanos()));
-        // An HTTP/2 server that works would have answered a PING on an established connection.
-        boolean hanging = multiplexed
-                && error instanceof TimeoutException
-                && roundTrips.getLastReceiptNanos() < attempt.startNanos();
-        if (localFault || abandonedEarly || acceptedOthers || (establishedCount > 0 && !hanging)) {
-            nextAttemptNanos = client.clock.getNanos() + CONNECT_BACKOFF_NANOS;
+        if (replaced) {
+            if (!acceptedOthers) {
+                pacer.recordConnectTime(nowNanos - attempt.startNanos());
+            }
+        } else if (acceptedOthers || !isOriginAtFault(error, attempt)) {
             queue.addAll(newConnectionQueue);
             newConnectionQueue.clear();
+        } else {
+            failExchanges(error);
             return;
         }
+        nextAttemptNanos = nowNanos + CONNECT_BACKOFF_NANOS;
+    }
+
+    private boolean isOriginAtFault(Throwable error, Attempt attempt) {
+        long stalledNanos = client.clock.getStalledNanos() - attempt.stalledNanos();
+        if (error instanceof ChannelException || stalledNanos > Connector.CONNECT_TIMEOUT_NANOS / 4) {
+            return false;
+        }
+        if (!(error instanceof TimeoutException)) {
+            return establishedCount == 0;
+        }
+        long nowNanos = client.clock.getNanos();
+        boolean congested = nowNanos < congestedUntilNanos || client.congestion.isCongested(nowNanos);
+        // An HTTP/2 server that works would have answered a PING on an established connection.
+        boolean silent = multiplexed && roundTrips.getLastReceiptNanos() < attempt.startNanos();
+        return !congested && (establishedCount == 0 || silent);
+    }
+
+    private void failExchanges(Throwable error) {
         Failure failure = error instanceof Connector.BlockedAddressException
                 ? Failure.BLOCKED_ADDRESS
                 : error instanceof TimeoutException ? Failure.CONNECT_TIMEOUT : Failure.UNREACHABLE;

@@ -25,7 +25,7 @@ final class RetryPolicy {
     private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
 
     private static final Set<Failure> NETWORK_FAILURES =
-            Set.of(Failure.CONNECT_TIMEOUT, Failure.UNREACHABLE, Failure.INTERRUPTED);
+            Set.of(Failure.CONNECT_TIMEOUT, Failure.UNREACHABLE, Failure.INTERRUPTED, Failure.CONGESTION);
 
     private final PodScheduler scheduler;
 
@@ -68,6 +68,7 @@ final class RetryPolicy {
         switch (failure) {
             case AUTHORITY_LOST, NO_BUFFER_SPACE ->
                 scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            case CONGESTION -> scheduler.coalescer.endRequest(request, this::retryAfterCongestion);
             case STALE_CONNECTION, INTERRUPTED -> {
                 request.forEachWaiter(waiter -> waiter.requiresNewConnection = failure == Failure.STALE_CONNECTION);
                 retryWaiters(request, Reason.UNREACHABLE, 0);
@@ -80,6 +81,16 @@ final class RetryPolicy {
             }
             case MALFORMED_RESPONSE -> failWaiters(request, Reason.HTTP_ERROR);
             case TOO_LARGE -> failWaiters(request, Reason.TOO_LARGE);
+        }
+    }
+
+    /** Congestion is not the pod's failure, so it uses up no retry before the query's deadline. */
+    private void retryAfterCongestion(Waiter waiter) {
+        if (scheduler.clock.getMonotonicNanos() - waiter.requester.context.deadlineNanos() < 0) {
+            scheduler.counters.addCount(FetchCounter.RETRIES, 1);
+            scheduler.outcomes.resubmitWaiter(waiter);
+        } else {
+            scheduler.outcomes.retryWaiter(waiter, new FetchResult.Missed(Reason.UNREACHABLE, 0));
         }
     }
 
