@@ -23,6 +23,9 @@ interface ClusterStore {
     /** Writes the heartbeat if {@code view} is current and has the registration {@code id}; returns whether it did. */
     CompletableFuture<Boolean> writeHeartbeat(ClusterView view, int id, Heartbeat heartbeat);
 
+    /** Writes the heartbeat if the registration {@code id} exists, whatever the version of the view. Grants no lease. */
+    CompletableFuture<Boolean> writeUnleasedHeartbeat(ClusterView view, int id, Heartbeat heartbeat);
+
     /**
      * Replaces {@code expected} if it is current and the heartbeats still have {@code expectedHeartbeatVersions}, and
      * creates and deletes heartbeats to match the registrations. Returns whether it did.

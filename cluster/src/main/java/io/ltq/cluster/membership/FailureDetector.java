@@ -3,6 +3,8 @@ package io.ltq.cluster.membership;
 import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.MemberState;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Silence is measured on a clock that advances only while the coordinators answer this node's own writes. An
  * election, a slow disk or a pause of this node therefore makes no member look silent.
+ *
+ * <p>Timeouts grow with the number of members that have failed recently or are silent now. Many failures at once more
+ * likely mean overload than crashes, and each removal would add to that load. See journal/removal-damping.md.
  */
 final class FailureDetector {
     /** A removal before the lease expires is safe, because the view records the rest of the lease. */
     private static final int UNREACHABLE_RENEWAL_COUNT = 3;
+
+    private static final int MAX_TIMEOUT_FACTOR = 8;
 
     /** A member's last heartbeat, which was written at least {@code durationNanos} ago. */
     record Silence(StoredHeartbeat lastHeartbeat, long durationNanos) {}
@@ -27,6 +34,7 @@ final class FailureDetector {
 
     private final MembershipConfig config;
     private final Map<Integer, Observation> observations = new HashMap<>();
+    private final RecentEvents removals = new RecentEvents(Duration.ofSeconds(30));
     private Set<Integer> lastReadIds = Set.of();
     private long availableNanos;
     private long lastResponseNanos;
@@ -60,6 +68,14 @@ final class FailureDetector {
         lastReadIds = heartbeats.keySet();
     }
 
+    /** Counts the members of {@code previous} that {@code next} lacks although they had not drained. */
+    void recordViewChange(ClusterView previous, ClusterView next, long nowNanos) {
+        Set<Integer> nextIds = Set.copyOf(next.listRegistrationIds());
+        previous.listRegistrations().stream()
+                .filter(member -> member.state() != MemberState.DRAINED && !nextIds.contains(member.id()))
+                .forEach(member -> removals.recordEvent(nowNanos));
+    }
+
     /** Returns the heartbeats of the last read, by registration id. */
     Map<Integer, Heartbeat> getCurrentHeartbeats() {
         return observations.entrySet().stream()
@@ -75,8 +91,13 @@ final class FailureDetector {
     }
 
     /** Returns whether some member in the last read would be removed if it were unreachable. */
-    boolean hasOverdueMember(long nowNanos) {
-        return lastReadIds.stream().anyMatch(id -> findSilence(id, true, nowNanos) != null);
+    boolean hasOverdueMember() {
+        return countOverdueMembers() > 0;
+    }
+
+    /** Returns the factor for all timeouts that lead to a removal: 1 for the first failure in a stable cluster. */
+    int getTimeoutFactor(long nowNanos) {
+        return Math.min(MAX_TIMEOUT_FACTOR, removals.countEvents(nowNanos) + Math.max(1, countOverdueMembers()));
     }
 
     /**
@@ -90,10 +111,21 @@ final class FailureDetector {
             return null;
         }
         long timeoutNanos = unreachable
-                ? UNREACHABLE_RENEWAL_COUNT * config.getRenewalInterval().toNanos()
+                ? getUnreachableTimeoutNanos()
                 : config.removalTimeout().toNanos() * (observation.atAvailableNanos() < outageRecoveryNanos ? 2 : 1);
-        return availableNanos - observation.atAvailableNanos() >= timeoutNanos
+        return availableNanos - observation.atAvailableNanos() >= timeoutNanos * getTimeoutFactor(nowNanos)
                 ? new Silence(observation.stored(), nowNanos - observation.atNanos())
                 : null;
+    }
+
+    private int countOverdueMembers() {
+        return (int) observations.entrySet().stream()
+                .filter(entry -> lastReadIds.contains(entry.getKey())
+                        && availableNanos - entry.getValue().atAvailableNanos() >= getUnreachableTimeoutNanos())
+                .count();
+    }
+
+    private long getUnreachableTimeoutNanos() {
+        return UNREACHABLE_RENEWAL_COUNT * config.getRenewalInterval().toNanos();
     }
 }

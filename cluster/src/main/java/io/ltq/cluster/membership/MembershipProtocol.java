@@ -42,6 +42,7 @@ final class MembershipProtocol {
     private final Consumer<ClusterView> viewListener;
     private final LeaseAuthority authority;
     private final PartitionResolver partitions;
+    private final RejoinBackoff rejoinBackoff;
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -59,6 +60,7 @@ final class MembershipProtocol {
         this.joinPlanner = joinPlanner;
         this.leaseNanos = joinPlanner.config().lease().toNanos();
         this.partitions = new PartitionResolver(leaseNanos);
+        this.rejoinBackoff = new RejoinBackoff(time.getNanos());
         this.store = store;
         this.time = time;
         this.viewListener = viewListener;
@@ -132,7 +134,11 @@ final class MembershipProtocol {
             detector.recordQuorumResponse(time.getNanos());
             if (accepted) {
                 authority.extendLease(table, startNanos + leaseNanos, time.getNanos());
-            } else {
+            } else if (view.equals(getView())) {
+                // While the view keeps changing, a slow member might otherwise have no write accepted and look silent.
+                if (self != null) {
+                    store.writeUnleasedHeartbeat(view, self.id(), heartbeat.withUnknownLayout());
+                }
                 refreshView();
             }
         });
@@ -156,6 +162,8 @@ final class MembershipProtocol {
             acknowledgedLayoutVersion = -1;
         } else if (view.version() <= previous.getView().version()) {
             return;
+        } else {
+            detector.recordViewChange(previous.getView(), view, time.getNanos());
         }
         PermitTable table = new PermitTable(view, joinPlanner.self(), previous, leaseNanos, time.getNanos());
         authority.setTable(table);
@@ -164,6 +172,8 @@ final class MembershipProtocol {
         if (self != null) {
             recordRegistration(self);
             renewLease();
+        } else if (previous != null && previous.getSelf() != null) {
+            rejoinBackoff.recordRemoval(time.getNanos());
         }
         if (view.layout().version() > acknowledgedLayoutVersion) {
             sendBarrier.get().thenRun(() -> acknowledgeLayout(view));
@@ -213,7 +223,7 @@ final class MembershipProtocol {
         // A node whose peers or event loops still do not respond would only be removed again.
         boolean recovered = acknowledgedLayoutVersion == view.layout().version()
                 && partitions.getUnreachableIds(view, time.getNanos()).isEmpty();
-        return phase == Phase.STOPPED || !recovered
+        return phase == Phase.STOPPED || !recovered || !rejoinBackoff.allowsRejoin(time.getNanos())
                 ? view
                 : joinPlanner.planRejoin(view, phase == Phase.DRAINING ? MemberState.DRAINED : MemberState.JOINING);
     }

@@ -50,10 +50,12 @@ final class PartitionResolver {
     }
 
     /** Returns the registration to remove, once a connection of this node has stayed broken. */
-    Optional<Registration> chooseMemberToRemove(ClusterView view, Map<Integer, Heartbeat> heartbeats, long nowNanos) {
+    Optional<Registration> chooseMemberToRemove(
+            ClusterView view, Map<Integer, Heartbeat> heartbeats, int timeoutFactor, long nowNanos) {
         expireReports(nowNanos);
         Set<Integer> memberIds = Set.copyOf(view.listRegistrationIds());
-        if (view.listRegistrations().stream().noneMatch(this::isConfirmedUnreachable)
+        if (view.listRegistrations().stream()
+                        .noneMatch(member -> isUnreachableFor(member, timeoutFactor * confirmationNanos))
                 || !heartbeats.keySet().equals(memberIds)) {
             return Optional.empty();
         }
@@ -76,9 +78,9 @@ final class PartitionResolver {
                         .thenComparingInt(Registration::id));
     }
 
-    private boolean isConfirmedUnreachable(Registration registration) {
+    private boolean isUnreachableFor(Registration registration, long durationNanos) {
         ReportSeries series = reports.get(registration.member());
-        return series != null && series.lastNanos() - series.firstNanos() >= confirmationNanos;
+        return series != null && series.lastNanos() - series.firstNanos() >= durationNanos;
     }
 
     private void expireReports(long nowNanos) {

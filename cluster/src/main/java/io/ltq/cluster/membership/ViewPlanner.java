@@ -35,7 +35,7 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
         List<Integer> ids = view.listRegistrationIds();
         Registration self = table.getSelf();
         if (self == null
-                || detector.hasOverdueMember(nowNanos)
+                || detector.hasOverdueMember()
                 || !partitions.getUnreachableIds(view, nowNanos).isEmpty()
                 || (isOldestMember() && view.awaitsAcknowledgement())) {
             return ids;
@@ -67,7 +67,8 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
 
     private Proposal planSilentMemberRemoval() {
         ClusterView view = table.getView();
-        Set<Integer> unreachableIds = partitions.getUnreachableIds(view, nowNanos);
+        // All members close their connections with a removed node, which says nothing about them.
+        Set<Integer> unreachableIds = table.getSelf() == null ? Set.of() : partitions.getUnreachableIds(view, nowNanos);
         Map<Integer, Integer> heartbeatVersions = new HashMap<>();
         List<String> reasons = new ArrayList<>();
         for (Registration registration : table.getView().listRegistrations()) {
@@ -85,7 +86,8 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
     private @Nullable Proposal planPartitionedMemberRemoval() {
         ClusterView view = table.getView();
         return partitions
-                .chooseMemberToRemove(view, detector.getCurrentHeartbeats(), nowNanos)
+                .chooseMemberToRemove(
+                        view, detector.getCurrentHeartbeats(), detector.getTimeoutFactor(nowNanos), nowNanos)
                 .map(registration -> new Proposal(
                         view.withoutMember(registration.id()),
                         Map.of(),

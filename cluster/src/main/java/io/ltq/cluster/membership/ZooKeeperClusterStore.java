@@ -77,9 +77,12 @@ final class ZooKeeperClusterStore implements ClusterStore {
 
     @Override
     public CompletableFuture<Boolean> writeHeartbeat(ClusterView view, int id, Heartbeat heartbeat) {
-        return commitTransaction(List.of(
-                Op.check(VIEW_PATH, view.version()),
-                Op.setData(getHeartbeatPath(view, id), ZnodeCodec.encodeHeartbeat(heartbeat), ANY_VERSION)));
+        return commitTransaction(List.of(Op.check(VIEW_PATH, view.version()), setHeartbeat(view, id, heartbeat)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> writeUnleasedHeartbeat(ClusterView view, int id, Heartbeat heartbeat) {
+        return commitTransaction(List.of(setHeartbeat(view, id, heartbeat)));
     }
 
     @Override
@@ -146,6 +149,10 @@ final class ZooKeeperClusterStore implements ClusterStore {
 
     private static void failResponse(CompletableFuture<?> response, int code) {
         response.completeExceptionally(KeeperException.create(Code.get(code)));
+    }
+
+    private static Op setHeartbeat(ClusterView view, int id, Heartbeat heartbeat) {
+        return Op.setData(getHeartbeatPath(view, id), ZnodeCodec.encodeHeartbeat(heartbeat), ANY_VERSION);
     }
 
     private static Op createZnode(String path, byte[] data) {

@@ -58,6 +58,11 @@ final class SimulatedCoordinator {
         return expected.clusterId().equals(view.clusterId()) && expected.version() == view.version();
     }
 
+    private boolean storeHeartbeat(int id, Heartbeat heartbeat) {
+        return heartbeats.computeIfPresent(id, (key, stored) -> new StoredHeartbeat(stored.version() + 1, heartbeat))
+                != null;
+    }
+
     private final class Client implements ClusterStore {
         private final Executor clientThread;
         private final Supplier<Duration> requestDelay;
@@ -86,10 +91,14 @@ final class SimulatedCoordinator {
         @Override
         public CompletableFuture<Boolean> writeHeartbeat(ClusterView expected, int id, Heartbeat heartbeat) {
             writeCount++;
-            return submitOperation(() -> isCurrent(expected)
-                    && heartbeats.computeIfPresent(
-                                    id, (key, stored) -> new StoredHeartbeat(stored.version() + 1, heartbeat))
-                            != null);
+            return submitOperation(() -> isCurrent(expected) && storeHeartbeat(id, heartbeat));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> writeUnleasedHeartbeat(ClusterView expected, int id, Heartbeat heartbeat) {
+            writeCount++;
+            return submitOperation(
+                    () -> expected.clusterId().equals(view.clusterId()) && storeHeartbeat(id, heartbeat));
         }
 
         @Override

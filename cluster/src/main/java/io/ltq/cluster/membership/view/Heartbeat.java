@@ -12,4 +12,9 @@ import java.util.Set;
 public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds) {
     /** The heartbeat of a member that has never held a lease. */
     public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of());
+
+    /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
+    public Heartbeat withUnknownLayout() {
+        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds);
+    }
 }
