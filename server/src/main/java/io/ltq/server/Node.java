@@ -116,6 +116,9 @@ final class Node implements AutoCloseable {
         readiness = new Readiness(membership, logStore::isReady);
         admission = resources.addResource(createAdmission(
                 new EventLoops(listLoops(queryLoops), listLoops(networkLoops)), config.admission(), engine, fetcher));
+        if (options.cluster.balancesShards()) {
+            admission.addDelayListener(config.self(), membership::reportDelays);
+        }
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,

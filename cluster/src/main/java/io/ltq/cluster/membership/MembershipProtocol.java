@@ -9,6 +9,8 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ final class MembershipProtocol {
     private final LeaseAuthority authority;
     private final PartitionResolver partitions;
     private final RejoinBackoff rejoinBackoff;
+    private final WeightPlanner weights = new WeightPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -102,6 +105,10 @@ final class MembershipProtocol {
 
     void reportUnreachable(Member member) {
         partitions.recordUnreachable(member, time.getNanos());
+    }
+
+    void reportDelays(Map<Member, Duration> delays) {
+        weights.recordDelays(getView(), delays);
     }
 
     /** Must be called once per renewal interval. */
@@ -202,7 +209,9 @@ final class MembershipProtocol {
         if (self == null) {
             return planJoin();
         }
-        ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance());
+        ClusterView view = policyUpdates
+                .applyRequest(createPlanner().planMaintenance(weights))
+                .withMaxInTransitCount(self.id(), joinPlanner.config().getMaxInTransitCount());
         return switch (phase) {
             case STARTING, RUNNING -> view;
             case DRAINING -> view.withDrainingMember(self.id());

@@ -56,13 +56,17 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
         return table.getSelf() == null ? null : planPartitionedMemberRemoval();
     }
 
-    /** Returns the view with finished handovers completed and obsolete history dropped. */
-    ClusterView planMaintenance() {
+    /** Returns the view with finished handovers completed, obsolete history dropped and new weights applied. */
+    ClusterView planMaintenance(WeightPlanner weights) {
         if (!isOldestMember()) {
             return table.getView();
         }
         ClusterView view = table.pruneView(nowNanos).withAcknowledgements(detector.getCurrentHeartbeats());
-        return table.isSettled(nowNanos) ? view.withCompletedHandovers() : view;
+        if (!table.isSettled(nowNanos)) {
+            return view;
+        }
+        ClusterView completed = view.withCompletedHandovers();
+        return completed.equals(view) ? weights.planWeights(view) : completed;
     }
 
     private Proposal planSilentMemberRemoval() {

@@ -9,7 +9,9 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -92,6 +94,17 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     public CompletableFuture<Boolean> updatePolicy(int expectedVersion, FetchPolicy newPolicy) {
         FetchPolicy validated = PodLocator.of(newPolicy).getPolicy();
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
+    }
+
+    /** Reports the members' queueing delays. If the oldest member does so once per second, slow ones give up origin shards. */
+    public void reportDelays(Map<Member, Duration> delays) {
+        thread.execute(() -> protocol.reportDelays(delays));
+    }
+
+    /** Returns this node's weight for origin shards in percent, or 0 if it is not a member. */
+    public int getWeight() {
+        Registration self = authority.getTable().getSelf();
+        return self == null ? 0 : self.weight();
     }
 
     public VersionedPolicy getVersionedPolicy() {

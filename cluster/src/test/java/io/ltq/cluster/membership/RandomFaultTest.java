@@ -3,12 +3,15 @@ package io.ltq.cluster.membership;
 import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.Member;
 import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -53,12 +56,32 @@ class RandomFaultTest {
                 }));
     }
 
+    /** Before each fault, a whole round of samples shows random nodes as slow. */
+    @Test
+    void keepsPodLimitAndRecoversWithChangingWeights() {
+        LongStream.range(0, Long.getLong("ltq.seedCount", 20))
+                .parallel()
+                .forEach(seed -> runFaults(seed, (cluster, index) -> {
+                    Simulation simulation = cluster.getSimulation();
+                    Map<Member, Duration> delays = cluster.listRunningNodes().stream()
+                            .collect(Collectors.toMap(
+                                    SimulatedNode::getMember,
+                                    node -> Duration.ofSeconds(
+                                            simulation.getRandom().nextInt(3) / 2)));
+                    for (SimulatedNode node : cluster.listRunningNodes()) {
+                        node.runTask(() -> Collections.nCopies(15, delays).forEach(node.getProtocol()::reportDelays));
+                    }
+                    simulation.runFor(simulation.drawDuration(10_000));
+                    injectFault(cluster, index, RandomFaultTest::createOriginShardPolicy);
+                }));
+    }
+
     private static FetchPolicy createPatternPolicy(int number) {
         return SimulatedCluster.createPolicy("p" + number);
     }
 
     private static FetchPolicy createOriginShardPolicy(int number) {
-        return new FetchPolicy(POLICY.podPatterns(), List.of(), List.of(), List.of(), true, number % 20);
+        return SimulatedCluster.createOriginShardPolicy(number % 20);
     }
 
     private static void runFaults(long seed) {

@@ -89,7 +89,7 @@ final class LoadShedder {
 
     private boolean isTooLate(Waiter waiter, long expectedDelayNanos, int waitDivisor) {
         long nowNanos = scheduler.clock.getMonotonicNanos();
-        return nowNanos + expectedDelayNanos - waiter.joinedAtNanos > waiter.getMaxWaitNanos(nowNanos) / waitDivisor;
+        return nowNanos + expectedDelayNanos - waiter.joinedAtNanos > waiter.getMaxWaitNanos(waitDivisor, nowNanos);
     }
 
     private void skipWaiters(PodRequest request, Predicate<Waiter> filter, FetchResult result) {

@@ -239,6 +239,10 @@ public final class PodScheduler {
                     .forEach(request -> request.forEachWaiter(
                             waiter -> waiter.setFaultDelayed(faultDelayed, clock.getMonotonicNanos())));
         }
+        if (permitCount <= MIN_REGULAR_PERMIT_COUNT) {
+            // An excess during a handover is no evidence of a sustained one.
+            pod.overloadLevel = 0;
+        }
         if (faultDelayed) {
             releaseFaultDelayedWaiters(pod, queue, permitCount == 0 && authority.isOwnedElsewhere(pod.shard));
         } else {

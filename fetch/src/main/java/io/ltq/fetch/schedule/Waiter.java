@@ -98,11 +98,13 @@ public final class Waiter {
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
-    /** Returns for how long after {@link #joinedAtNanos} a response is expected to be of use. */
-    long getMaxWaitNanos(long nowNanos) {
-        return Math.max(
-                MIN_WAIT_NANOS,
-                requester.context.deadlineNanos() - joinedAtNanos + requester.getFaultDelayNanos(nowNanos));
+    /**
+     * Returns for how long after {@link #joinedAtNanos} it may wait: its time to the deadline over {@code divisor}, and the
+     * whole fault delay, which the pod did not cause.
+     */
+    long getMaxWaitNanos(int divisor, long nowNanos) {
+        return Math.max(MIN_WAIT_NANOS, requester.context.deadlineNanos() - joinedAtNanos) / divisor
+                + requester.getFaultDelayNanos(nowNanos);
     }
 
     void setFaultDelayed(boolean delayed, long nowNanos) {

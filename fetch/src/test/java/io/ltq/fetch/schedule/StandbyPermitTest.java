@@ -60,6 +60,24 @@ class StandbyPermitTest {
         assertThat(demands).allMatch(Demand::isRead);
     }
 
+    @Test
+    void waitDuringAFailoverDoesNotCountTowardShedding() {
+        pods.permitCount = 0;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 7);
+        for (int user = 0; user < 4; user++) {
+            pods.requestDocuments("user" + user, "/pod/" + user + "-", 100);
+        }
+        pods.runFor(8000);
+
+        pods.permitCount = 10;
+        for (int step = 0; step < 20; step++) {
+            pods.requestDocuments("user0", "/pod/later" + step + "-", 100);
+            pods.runFor(250);
+        }
+
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+
     private List<Demand> requestDuringFailover() {
         pods.permitCount = 3;
         List<Demand> demands = pods.requestDocuments("alice", "/pod/", 8);

@@ -8,6 +8,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.QueryHandle;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,6 +133,18 @@ public final class AdmissionController implements AutoCloseable {
     /** Returns the event loop on which the next query should run. */
     public ScheduledExecutorService selectEventLoop() {
         return eventLoops.selectEventLoop();
+    }
+
+    /** Passes the queueing delays of this node and its ready peers to {@code listener} once per second. */
+    public void addDelayListener(Member self, Consumer<Map<Member, Duration>> listener) {
+        sampler.scheduleWithFixedDelay(
+                () -> listener.accept(Stream.concat(readyPeers.stream(), Stream.of(new Peer(self, getLoadReport())))
+                        .collect(Collectors.toMap(
+                                Peer::member,
+                                peer -> Duration.ofNanos((long) (peer.report().delaySeconds() * 1e9))))),
+                1,
+                1,
+                TimeUnit.SECONDS);
     }
 
     public boolean hasPeerReports() {

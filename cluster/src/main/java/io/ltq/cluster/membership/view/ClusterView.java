@@ -134,8 +134,23 @@ public record ClusterView(
     }
 
     public ClusterView withCompletedHandovers() {
+        return withEachRegistration(Registration::withCompletedHandover);
+    }
+
+    /** Starts a handover to the weights by registration id. */
+    public ClusterView withFutureWeights(Map<Integer, Integer> weights) {
         return withEachRegistration(
-                registration -> registration.withState(registration.state().getStateAfterHandover()));
+                member -> member.withFutureWeight(weights.getOrDefault(member.id(), member.futureWeight())));
+    }
+
+    /** Restores a count that a node of version 0.1.0 dropped from the view. It moves no permit, so the layout is kept. */
+    public ClusterView withMaxInTransitCount(int id, int count) {
+        List<Registration> registrations = listRegistrations().stream()
+                .map(member -> member.id() == id ? member.withMaxInTransitCount(count) : member)
+                .toList();
+        Layout restored =
+                new Layout(layout.version(), registrations, layout.podPatternsVersion(), layout.originShardCount());
+        return new ClusterView(clusterId, version, policy, replacedPolicies, restored, retiredLayouts);
     }
 
     /** Sets the policy at an operator's request. */

@@ -1,14 +1,16 @@
 package io.ltq.cluster.membership.view;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects each shard's owner among candidates by rendezvous hashing of node ids, so that a restarted node gets its
  * shards back. Origin shards are too few for hashing alone to balance them, so each goes to its best candidate that is
- * below an equal share. This is part of the cluster protocol: all nodes must compute the same. Immutable.
+ * below its weighted share. This is part of the cluster protocol: all nodes must compute the same. Immutable.
  */
 final class OwnerSelector {
     private static final int NO_CANDIDATE = -1;
@@ -17,16 +19,18 @@ final class OwnerSelector {
     private final long[] nodeIdHashes;
     private final int[] ownerIndexByOriginShard;
 
-    OwnerSelector(List<Registration> candidates, int originShardCount) {
+    OwnerSelector(List<Registration> candidates, ToIntFunction<Registration> weightFunction, int originShardCount) {
         this.candidates = candidates;
         nodeIdHashes = candidates.stream()
                 .mapToLong(candidate -> hashNodeId(candidate.member().nodeId()))
                 .toArray();
         ownerIndexByOriginShard = new int[candidates.isEmpty() ? 0 : originShardCount];
+        int[] weights = candidates.stream().mapToInt(weightFunction).toArray();
+        long totalWeight = Arrays.stream(weights).sum();
         int[] ownedCounts = new int[candidates.size()];
         for (int shard = 0; shard < ownerIndexByOriginShard.length; shard++) {
-            int ownerIndex =
-                    findHighestScore(shard, index -> ownedCounts[index] * ownedCounts.length < originShardCount);
+            int ownerIndex = findHighestScore(
+                    shard, index -> ownedCounts[index] * totalWeight < (long) originShardCount * weights[index]);
             ownerIndexByOriginShard[shard] = ownerIndex;
             ownedCounts[ownerIndex]++;
         }

@@ -57,6 +57,6 @@ class OwnerSelectorTest {
                 .mapToObj(id -> new Registration(
                         id, new Member("node-" + id, 1, "127.0.0.1", id, id, ""), MemberState.ACTIVE, 1, 0))
                 .toList();
-        return new OwnerSelector(candidates, locator.getOriginShardCount());
+        return new OwnerSelector(candidates, Registration::weight, locator.getOriginShardCount());
     }
 }
