@@ -191,7 +191,8 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
         try {
             LogFailures.awaitResults(
-                    "copy the records", records.stream().map(log::appendRecord).toList());
+                    "copy the records",
+                    records.stream().map(log::appendUrgentRecord).toList());
             LogWriter successor = new LogWriter(config.nodeId(), config.incarnation(), writer.generation() + 1);
             if (!claims.storeClaim(id, new ClaimStore.Claim(log.getLocation(), successor))) {
                 throw createClaimConflict();

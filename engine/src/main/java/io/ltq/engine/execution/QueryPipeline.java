@@ -188,7 +188,7 @@ final class QueryPipeline {
             timings.recordMilestone("first row");
         }
         boolean isStreaming = phase != Phase.CLOSING && phase != Phase.FINISHED;
-        if (isStreaming && !context.committer().hasOutstandingAppends() && pacer.tryStartCommit()) {
+        if (isStreaming && context.committer().mayStartCommit() && pacer.tryStartCommit()) {
             context.committer().startCommit(traversal);
             timings.finishActivity(QueryTimings.Activity.LOGGING);
         }

@@ -38,6 +38,7 @@ final class ResultCommitter implements RowSink {
     private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
     private RecordWriter writer;
     private boolean isCommitting;
+    private boolean hasAppendedRows;
     private boolean hasDurableRecord;
     private boolean hasFailed;
 
@@ -124,6 +125,11 @@ final class ResultCommitter implements RowSink {
         return hasDurableRecord;
     }
 
+    /** Returns whether rows may be appended now. This executor's first rows do not wait for its first record. */
+    boolean mayStartCommit() {
+        return !hasAppendedRows || !hasOutstandingAppends();
+    }
+
     boolean hasOutstandingAppends() {
         return !appends.isEmpty();
     }
@@ -140,10 +146,12 @@ final class ResultCommitter implements RowSink {
     private void appendRecord(int rowCount) {
         CompletableFuture<Void> future;
         try {
-            future = log.appendRecord(writer.takeRecord());
+            byte[] record = writer.takeRecord();
+            future = rowCount > 0 && !hasAppendedRows ? log.appendUrgentRecord(record) : log.appendRecord(record);
         } catch (RuntimeException e) {
             future = CompletableFuture.failedFuture(e);
         }
+        hasAppendedRows |= rowCount > 0;
         appends.add(new Append(future, rowCount));
         future.whenComplete((result, exception) -> wakeUpAction.run());
     }

@@ -45,6 +45,19 @@ class BatchingTest {
     }
 
     @Test
+    void fetchesAndAppendsFirstRowBeforeRequestIsDurable() {
+        web.putTurtle("me", "<me> :follows <slow> ; :name 'Name' .");
+        web.setDelayMillis(path -> path.equals("me") ? 10 : 1_000);
+        log.setLatencyMillis(100);
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows?/:name ?name }"), log);
+
+        scheduler.runUntil(() -> query.getRowCount() > 0);
+
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(10 + 100);
+    }
+
+    @Test
     void resumesFromPinThatWasEncodedOverSeveralSlices() {
         // The pin and the index on ?tag both exceed the work that one call may do.
         web.putTurtle("me", repeatTemplate("<me> :tag 'tag%d' .", 48_000) + "<me> :follows <fast>, <slow> .");

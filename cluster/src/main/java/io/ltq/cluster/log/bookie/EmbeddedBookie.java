@@ -113,8 +113,8 @@ final class EmbeddedBookie implements AutoCloseable {
         configuration.setProperty("journalPreAllocSizeMB", 4);
         configuration.setJournalMaxMemorySizeMb(32);
         configuration.setJournalWriteBufferSizeKB(1024);
-        // The entries of one group commit arrive within this time, and share one fsync.
-        configuration.setJournalMaxGroupWaitMSec(1);
+        // Writers group their records already, and a timed wait would cost a wake-up per commit.
+        configuration.setJournalMaxGroupWaitMSec(0);
     }
 
     private static void configureStorage(ServerConfiguration configuration, Path directory) {

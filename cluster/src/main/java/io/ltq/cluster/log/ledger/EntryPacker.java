@@ -16,7 +16,8 @@ final class EntryPacker {
     /** Chunks share an entry up to this size, which bounds the bytes of other logs that a reader fetches per chunk. */
     static final int MAX_SHARED_BYTES = 64 * 1024;
 
-    static final int MAX_CHUNK_BYTES = 256 * 1024;
+    /** Holds the manifest of a typical homepage, and is below the smallest size that G1 treats as humongous. */
+    static final int MAX_CHUNK_BYTES = 500 * 1024;
     /** The pointers per chunk, and so the entries that a reader fetches per round trip. */
     static final int MAX_POINTER_COUNT = 32;
 

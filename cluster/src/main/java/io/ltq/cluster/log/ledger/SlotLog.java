@@ -5,12 +5,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The log of one query in a slot of a shared ledger. One thread at a time calls it. */
 public final class SlotLog implements QueryLog {
-    /** The request and the first rows, which are the appends that the client of a new query waits for. */
-    private static final int URGENT_RECORD_COUNT = 2;
 
     private final LedgerWriter writer;
     private final int slot;
-    private int recordCount;
+
     private boolean isClosed;
 
     SlotLog(LedgerWriter writer, int slot) {
@@ -29,10 +27,19 @@ public final class SlotLog implements QueryLog {
 
     @Override
     public CompletableFuture<Void> appendRecord(byte[] record) {
+        return submitRecord(record, false);
+    }
+
+    @Override
+    public CompletableFuture<Void> appendUrgentRecord(byte[] record) {
+        return submitRecord(record, true);
+    }
+
+    private CompletableFuture<Void> submitRecord(byte[] record, boolean isUrgent) {
         return isClosed
                 ? CompletableFuture.failedFuture(
                         new IllegalStateException("The log at " + getLocation() + " is closed"))
-                : writer.appendRecord(slot, record, recordCount++ < URGENT_RECORD_COUNT);
+                : writer.appendRecord(slot, record, isUrgent);
     }
 
     @Override
