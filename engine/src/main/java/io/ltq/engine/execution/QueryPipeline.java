@@ -5,7 +5,6 @@ import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
-import io.ltq.engine.execution.hints.HintRecorder;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestWriter;
@@ -42,7 +41,6 @@ final class QueryPipeline {
     private final Traversal traversal;
     private final PreviewPublisher previews;
     private final ManifestWriter manifest;
-    private final HintRecorder hints;
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
@@ -66,15 +64,9 @@ final class QueryPipeline {
         SliceScheduler scheduler = context.scheduler();
         pacer = new BatchPacer(scheduler, timings);
         traversal = new Traversal(
-                plan,
-                services.getLoaderResources(logged.hints()),
-                dictionary,
-                evaluator,
-                logged.pinnedDocuments(),
-                pacer::onResponse);
+                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), pacer::onResponse);
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
-        hints = new HintRecorder(traversal, dictionary, context.committer()::appendHints, timings.getNowNanos());
     }
 
     /** Does a bounded amount of computation, and returns whether more remains. */
@@ -119,9 +111,6 @@ final class QueryPipeline {
             phase = Phase.CLOSING;
             evaluator.closeInput();
             hasEvaluatorWork = true;
-        }
-        if (phase == Phase.TRAVERSING) {
-            context.scheduler().wakeUpAt(hints.scanIfDue(timings.getNowNanos()));
         }
         if (context.committer().getPendingBytes() > 0) {
             commitRows();

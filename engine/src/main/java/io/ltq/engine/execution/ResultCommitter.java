@@ -99,12 +99,6 @@ final class ResultCommitter implements RowSink {
         return isCommitting;
     }
 
-    /** Appends a record that nothing waits for. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure is final, so the next append reports it.
-    void appendHints(byte[] record) {
-        log.appendRecord(record);
-    }
-
     /** Appends the last record. An end includes the pending rows; a failure discards them. */
     void commitEnding(QueryEnding ending) {
         boolean isFailure = ending.event() instanceof QueryEvent.Failure;

@@ -16,7 +16,6 @@ public record LoggedQuery(
         TermDictionary dictionary,
         RowSource rows,
         List<PinnedDocument> pinnedDocuments,
-        FetchHints hints,
         long resumedAtMillis,
         @Nullable QueryEnding ending) {
     /** A row as the evaluator emitted it. */
@@ -30,12 +29,6 @@ public record LoggedQuery(
     /** Returns the content of the log of a query that has just been accepted. */
     public static LoggedQuery ofHeader(QueryHeader header) {
         return new LoggedQuery(
-                header,
-                new TermDictionary(),
-                consumer -> {},
-                List.of(),
-                FetchHints.NONE,
-                header.acceptedAtMillis(),
-                null);
+                header, new TermDictionary(), consumer -> {}, List.of(), header.acceptedAtMillis(), null);
     }
 }

@@ -20,7 +20,7 @@ final class OutcomeCodec {
     private static final int FIRST_REASON = 6;
 
     /** The reasons in the order of their tags, which must not depend on the enum's. New ones are appended. */
-    static final List<Reason> REASONS = List.of(
+    private static final List<Reason> REASONS = List.of(
             Reason.TIMEOUT,
             Reason.UNREACHABLE,
             Reason.HTTP_ERROR,

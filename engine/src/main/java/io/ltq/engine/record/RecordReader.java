@@ -9,10 +9,7 @@ import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +20,6 @@ public final class RecordReader {
     private final Consumer<LoggedQuery.Row> rowConsumer;
     private final Int2IntOpenHashMap termsByLoggedId = new Int2IntOpenHashMap();
     private final List<PinnedDocument> pinnedDocuments = new ArrayList<>();
-    private final FetchHints hints = new FetchHints(new LinkedHashSet<>(), new HashMap<>());
-    private byte[] lastHintUrl = ByteArrays.EMPTY_ARRAY;
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
@@ -52,17 +47,16 @@ public final class RecordReader {
         if (header == null) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
-        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, hints, resumedAtMillis, ending);
+        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, resumedAtMillis, ending);
     }
 
     private void readRecord(byte[] record) {
         ByteReader input = new ByteReader(record);
         int version = input.readUnsignedInt();
-        if (version < RecordFormat.VERSION || version > RecordFormat.HINT_VERSION) {
+        if (version != RecordFormat.VERSION) {
             throw new LtqException(
                     ErrorCode.UNAVAILABLE,
-                    "the query's log has format version " + version + "; this node reads up to "
-                            + RecordFormat.HINT_VERSION);
+                    "the query's log has format version " + version + "; this node reads " + RecordFormat.VERSION);
         }
         OutcomeCodec outcomeCodec = new OutcomeCodec();
         while (input.hasRemaining()) {
@@ -86,19 +80,8 @@ public final class RecordReader {
             case RecordFormat.ENDING ->
                 ending = new QueryEnding(
                         input.readJson(QueryEvent.class), input.readSigned(), input.readString(), input.readBytes());
-            case RecordFormat.SLOW_REQUEST -> hints.slowUrls().add(readHintUrl(input));
-            case RecordFormat.FAILED_REQUEST -> {
-                String url = readHintUrl(input);
-                hints.slowUrls().remove(url);
-                hints.failures().put(url, OutcomeCodec.REASONS.get(input.readUnsignedInt()));
-            }
             default -> throw new IllegalArgumentException("unknown item tag " + tag + " in a log record");
         }
-    }
-
-    private String readHintUrl(ByteReader input) {
-        lastHintUrl = input.readFrontCoded(lastHintUrl);
-        return new String(lastHintUrl, StandardCharsets.UTF_8);
     }
 
     private int[] readTerms(ByteReader input) {

@@ -6,8 +6,6 @@
  * resume   the time at which a later executor took over
  * row      rank, terms, sort key
  * pin      URL, outcome and relevant triples of a document on which a row of this record depends
- * slow     URL of a request that has been open for long; in a record of hints only
- * failed   URL and reason of a slow request that failed; in a record of hints only
  * ending   JSON of the end or error event, time, explanation, manifest; the last item of the log
  * </pre>
  *

@@ -130,10 +130,6 @@ public final class Traversal {
         }
     }
 
-    public boolean isRequested(Document document) {
-        return loader.isRequested(document.getIndex());
-    }
-
     public int getOpenRequestCount() {
         return frontier.getOpenCount();
     }

@@ -16,9 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** Random webs, queries, rules, arrival orders and crashes, against ARQ and an independent closure of the rule. */
 class RandomizedExecutionTest {
-    /** From this seed on, responses take up to 2 s, so that hints are logged. */
-    private static final int FIRST_SLOW_WEB_SEED = 100_000;
-
     @Test
     void matchesOraclesWithoutCrash() {
         runSeeds(0, 600, RandomizedExecutionTest::verifyWithoutCrash);
@@ -27,7 +24,7 @@ class RandomizedExecutionTest {
     @Test
     void matchesOraclesAfterCancel() {
         runSeeds(1_000, 200, seed -> {
-            RandomScenario scenario = createScenario(seed);
+            RandomScenario scenario = new RandomScenario(seed);
             Simulation simulation = scenario.getSimulation();
             QueryHandle query = simulation.startQuery(scenario.getRequest(), simulation.createLog());
             simulation.getScheduler().advanceMillis(seed % 80);
@@ -42,19 +39,9 @@ class RandomizedExecutionTest {
     }
 
     @Test
-    void matchesOraclesAfterCrashesWithSlowDocuments() {
-        runSeeds(FIRST_SLOW_WEB_SEED, 12, RandomizedExecutionTest::verifyEveryCrashPosition);
-    }
-
-    @Test
     @Tag("slow")
     void matchesOraclesAfterCrashesForManySeeds() {
         runSeeds(10_000, 2_000, RandomizedExecutionTest::verifyEveryCrashPosition);
-        runSeeds(FIRST_SLOW_WEB_SEED, 200, RandomizedExecutionTest::verifyEveryCrashPosition);
-    }
-
-    private static RandomScenario createScenario(int seed) {
-        return new RandomScenario(seed, seed < FIRST_SLOW_WEB_SEED ? 1 : 50);
     }
 
     private static void runSeeds(int firstSeed, int seedCount, IntConsumer test) {
@@ -64,7 +51,7 @@ class RandomizedExecutionTest {
             } catch (RuntimeException | AssertionError e) {
                 throw new AssertionError(
                         "seed " + seed + ", "
-                                + createScenario(seed).getRequest().build(),
+                                + new RandomScenario(seed).getRequest().build(),
                         e);
             }
         }
@@ -72,7 +59,7 @@ class RandomizedExecutionTest {
 
     /** Returns the number of records that the run appends. */
     private static int verifyWithoutCrash(int seed) {
-        RandomScenario scenario = createScenario(seed);
+        RandomScenario scenario = new RandomScenario(seed);
         Simulation simulation = scenario.getSimulation();
         SimulatedLog log = simulation.createLog();
         verifyLogEqualsHandle(log, simulation.finishQuery(simulation.startQuery(scenario.getRequest(), log)));
@@ -91,7 +78,7 @@ class RandomizedExecutionTest {
     }
 
     private static void verifyWithCrashes(int seed, int... crashPositions) {
-        RandomScenario scenario = createScenario(seed);
+        RandomScenario scenario = new RandomScenario(seed);
         Simulation simulation = scenario.getSimulation();
         QueryEngine engine = simulation.getEngine();
         SimulatedLog log = simulation.createLog();

@@ -10,7 +10,6 @@ import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
-import io.ltq.api.Reason;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedWeb;
@@ -74,44 +73,6 @@ class RecoveryTest {
                 Simulation.createRequest("SELECT * { <me> :follows+ ?f . ?f :name ?name . ?name :text ?text }"));
         assertThat(simulation.finishQuery(simulation.resumeQuery(log)).getRowCount())
                 .isEqualTo(3);
-    }
-
-    @Test
-    void repeatsNoTimeoutAndSendsSlowRequestsAtOnce() {
-        web.putTurtle("me", "<me> :follows <late>, <unlinked>, <stalled>, <rejected> .");
-        web.putTurtle("late", "<late> :follows <slow> .");
-        web.putTurtle("unlinked", "<unlinked> :name 'Unlinked' .");
-        web.putResponse("stalled", new FetchResult.Missed(Reason.TIMEOUT, 0));
-        web.putResponse("rejected", new FetchResult.Missed(Reason.CREDENTIAL_REJECTED, 401));
-        Map<String, Integer> delays = Map.of("me", 10, "slow", 9_000, "stalled", 3_000);
-        web.setDelayMillis(path -> delays.getOrDefault(path, 2_500));
-        SimulatedLog log = simulation.createLog();
-        QueryHandle original = simulation.startQuery(
-                Simulation.createRequest("SELECT (COUNT(*) AS ?count) { <me> :follows+/:name ?name }"), log);
-        simulation.getScheduler().advanceMillis(5_000);
-        original.abandonQuery();
-        simulation.awaitResult(original.getStopFuture());
-        web.getRequestedPaths().clear();
-        web.putTurtle("me", "<me> :follows <late>, <stalled>, <rejected> .");
-        long resumedAtMillis = simulation.getScheduler().getElapsedMillis();
-
-        QueryHandle resumed = simulation.finishQuery(simulation.resumeQuery(log.createSuccessor()));
-
-        assertThat(simulation.getScheduler().getElapsedMillis() - resumedAtMillis)
-                .isLessThan(9_100);
-        assertThat(web.getRequestedPaths()).containsExactlyInAnyOrder("me", "late", "unlinked", "rejected", "slow");
-        assertThat(Simulation.summarizeManifest(resumed))
-                .isEqualTo(Map.of(
-                        "me",
-                        "read",
-                        "late",
-                        "read",
-                        "slow",
-                        "read",
-                        "stalled",
-                        "timeout",
-                        "rejected",
-                        "credential_rejected"));
     }
 
     @Test

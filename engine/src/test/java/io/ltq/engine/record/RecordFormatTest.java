@@ -52,8 +52,8 @@ class RecordFormatTest {
 
     @Test
     void refusesUnknownVersion() {
-        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {3, 1})))
+        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {2, 1})))
                 .isInstanceOf(LtqException.class)
-                .hasMessageContaining("format version 3");
+                .hasMessageContaining("format version 2");
     }
 }

@@ -52,20 +52,15 @@ public final class RandomScenario {
     private final QueryRequest.Builder request;
 
     public RandomScenario(long seed) {
-        this(seed, 1);
-    }
-
-    /** Multiplies the delays and the short timeouts by {@code timeScale}. */
-    public RandomScenario(long seed, int timeScale) {
         random = new Random(new Random(seed).nextLong());
         simulation = Simulation.withLinkPriority(chooseElement(List.of(LinkPriority.values())));
         simulation.getWeb().setGenerator(this::generateResponse);
-        simulation.getWeb().setDelayMillis(path -> timeScale * random.nextInt(40));
+        simulation.getWeb().setDelayMillis(path -> random.nextInt(40));
         request = Simulation.createRequest(generateQuery())
                 .setSeeds(List.of(SimulatedWeb.ORIGIN + "d0", SimulatedWeb.ORIGIN + "d" + random.nextInt(2)))
                 .setReachability(generateRule())
                 .setMaxDocuments(random.nextInt(4) == 0 ? 2 + random.nextInt(8) : 100)
-                .setTimeoutMs(random.nextInt(4) == 0 ? timeScale * (30 + random.nextInt(50)) : 10_000);
+                .setTimeoutMs(random.nextInt(4) == 0 ? 30 + random.nextInt(50) : 10_000);
     }
 
     public Simulation getSimulation() {
