@@ -63,6 +63,27 @@ are per node and exclude the compiler, the collector and the generator.
 
 Wake-ups fell by a third. The gain in CPU is within the noise of that machine.
 
+## Wake-ups at sixty nodes
+
+There the log's threads took 9-14% of a node and 1,300 wake-ups a second, two thirds of them in the bookie. Three changes followed:
+
+- The request is no longer urgent. With first rows it made 14 urgent records a second, which together with the deferred
+  commits used up the 25 that the interval allows. First rows also no longer wait for the request's acknowledgement.
+- The journal no longer waits 1 ms for more entries.
+- Chunks have 500 KiB, so that a typical manifest is one entry.
+
+Single runs of `LogBenchmark` at 7 logs a second and node, at a load average of 50. Only the log's threads are counted.
+
+| Version | Wake-ups a second | CPU per query, ms |
+| --- | --- | --- |
+| Before | 2,097; 1,946 | 52; 45 |
+| The request is not urgent | 1,958 | 46 |
+| Also no journal wait, and larger chunks (current) | 1,825; 1,730 | 47; 42 |
+| Also commits on the client's I/O thread (not kept) | 1,614 | 43 |
+
+The journal thread's wake-ups fell from 161 to 90 a second; the gain in CPU is within the noise. Sharing the I/O thread saved no CPU.
+The largest remainder is `fdatasync`, with about five wake-ups per call, and only fewer commits reduce it.
+
 ## Considered and not built
 
 - Compression. The logs of 43 real homepage queries had 25 records and 0.67 MB each, already dictionary-coded and front-coded.

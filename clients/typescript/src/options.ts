@@ -8,7 +8,7 @@ export interface ClientOptions {
   getToken?: (context: { refresh: boolean }) => string | undefined | Promise<string | undefined>;
   /** The wait for a response; it doubles each time it expires. Default 5,000: a node holds a resume for up to 3 s. */
   responseTimeoutMs?: number;
-  /** An event stream without data for this long is resumed. Default 2,000. */
+  /** An event stream without data for this long is resumed. Default 1,500. */
   silenceTimeoutMs?: number;
   /** How long a call retries while no node can serve it. Default 30,000. */
   retryTimeoutMs?: number;
@@ -39,7 +39,7 @@ export function resolveOptions(options: ClientOptions): ClientConfig {
     servers: options.servers.map(normalizeServerUrl),
     getToken: options.getToken ?? (() => undefined),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5000, 1, MAX_TIMER_DELAY_MS),
-    silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 2000, 1, MAX_TIMER_DELAY_MS),
+    silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
     retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 30_000, 0, Infinity),
     busyTimeoutMs: requireRange("busyTimeoutMs", options.busyTimeoutMs ?? 10_000, 0, Infinity),
   };

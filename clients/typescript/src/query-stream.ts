@@ -76,7 +76,8 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
   }
 
   async *#readConnection(): AsyncGenerator<QueryEvent, void> {
-    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true }));
+    const isResume = "id" in this.#source;
+    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true, isResume }));
     for await (const line of lines) {
       const event = parseJsonObject(line) as WireEvent;
       if (event.type === "error") throw new LtqError(event.code, event.detail);

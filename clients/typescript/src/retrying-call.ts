@@ -5,7 +5,9 @@ import type { CallOptions, ClientConfig } from "./options.js";
 import type { ServerSelector } from "./server-selector.js";
 
 const BACKOFF_STEP_MS = 50;
-const MAX_BACKOFF_MS = 250;
+const EARLY_BACKOFF_MS = 250;
+const MAX_BACKOFF_MS = 2000;
+const OUTAGE_PER_BACKOFF = 4;
 const DEFAULT_RETRY_AFTER_MS = 1000;
 const MAX_BUSY_BACKOFF_MS = 8000;
 
@@ -14,6 +16,7 @@ export interface ApiRequest {
   path: string;
   body?: object;
   isEventStream?: boolean;
+  isResume?: boolean;
 }
 
 /** The attempts of one API call. It selects the server and token of each, and decides whether and when to retry. */
@@ -41,7 +44,8 @@ export class RetryingCall {
     const body = request.body && JSON.stringify(request.body);
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
     try {
-      const response = await exchange.sendRequest({ method: request.method, headers, body }, this.#responseTimeoutMs);
+      const init = { method: request.method, headers, body };
+      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request));
       const readTimeoutMs = request.isEventStream ? this.#config.silenceTimeoutMs : this.#responseTimeoutMs;
       const chunks = exchange.readBody(response, readTimeoutMs);
       if (!response.ok) throw parseProblem(response, await joinChunks(chunks));
@@ -50,6 +54,12 @@ export class RetryingCall {
       exchange.close();
       if (exchange.timedOut) this.#responseTimeoutMs *= 2;
     }
+  }
+
+  /** A resume often follows the pause of a node that this client has not noticed, and is safe to repeat. */
+  #getResponseTimeoutMs(request: ApiRequest): number {
+    const isFirstResume = request.isResume === true && this.#failureCount <= 1;
+    return Math.min(this.#responseTimeoutMs, isFirstResume ? this.#config.silenceTimeoutMs : Infinity);
   }
 
   /** Waits until the next attempt is due, or throws `error` if it is final. */
@@ -85,7 +95,9 @@ export class RetryingCall {
     switch (error.code) {
       case "unavailable": {
         // Retry-After counts whole seconds and concerns only the node that sent it.
-        const backoffMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS);
+        const earlyMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, EARLY_BACKOFF_MS);
+        // An outage that outlasts a takeover may be overload.
+        const backoffMs = Math.max(earlyMs, Math.min(outageMs / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MS));
         return outageMs < this.#config.retryTimeoutMs ? backoffMs * jitterFactor : undefined;
       }
       case "busy": {

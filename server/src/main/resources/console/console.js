@@ -65,7 +65,7 @@ function resolveOptions(options) {
     servers: options.servers.map(normalizeServerUrl),
     getToken: options.getToken ?? (() => void 0),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5e3, 1, MAX_TIMER_DELAY_MS),
-    silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 2e3, 1, MAX_TIMER_DELAY_MS),
+    silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
     retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 3e4, 0, Infinity),
     busyTimeoutMs: requireRange("busyTimeoutMs", options.busyTimeoutMs ?? 1e4, 0, Infinity)
   };
@@ -138,7 +138,8 @@ var QueryStream = class {
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
   async *#readConnection() {
-    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true }));
+    const isResume = "id" in this.#source;
+    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true, isResume }));
     for await (const line of lines) {
       const event = parseJsonObject(line);
       if (event.type === "error") throw new LtqError(event.code, event.detail);
@@ -250,7 +251,9 @@ var Exchange = class {
 
 // typescript/src/retrying-call.ts
 var BACKOFF_STEP_MS = 50;
-var MAX_BACKOFF_MS = 250;
+var EARLY_BACKOFF_MS = 250;
+var MAX_BACKOFF_MS = 2e3;
+var OUTAGE_PER_BACKOFF = 4;
 var DEFAULT_RETRY_AFTER_MS = 1e3;
 var MAX_BUSY_BACKOFF_MS = 8e3;
 var RetryingCall = class {
@@ -275,7 +278,8 @@ var RetryingCall = class {
     const body = request.body && JSON.stringify(request.body);
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
     try {
-      const response = await exchange.sendRequest({ method: request.method, headers, body }, this.#responseTimeoutMs);
+      const init = { method: request.method, headers, body };
+      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request));
       const readTimeoutMs = request.isEventStream ? this.#config.silenceTimeoutMs : this.#responseTimeoutMs;
       const chunks = exchange.readBody(response, readTimeoutMs);
       if (!response.ok) throw parseProblem(response, await joinChunks(chunks));
@@ -284,6 +288,11 @@ var RetryingCall = class {
       exchange.close();
       if (exchange.timedOut) this.#responseTimeoutMs *= 2;
     }
+  }
+  /** A resume often follows the pause of a node that this client has not noticed, and is safe to repeat. */
+  #getResponseTimeoutMs(request) {
+    const isFirstResume = request.isResume === true && this.#failureCount <= 1;
+    return Math.min(this.#responseTimeoutMs, isFirstResume ? this.#config.silenceTimeoutMs : Infinity);
   }
   /** Waits until the next attempt is due, or throws `error` if it is final. */
   async prepareRetry(error) {
@@ -314,7 +323,8 @@ var RetryingCall = class {
     const jitterFactor = 1 + Math.random() / 2;
     switch (error.code) {
       case "unavailable": {
-        const backoffMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS);
+        const earlyMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, EARLY_BACKOFF_MS);
+        const backoffMs = Math.max(earlyMs, Math.min(outageMs / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MS));
         return outageMs < this.#config.retryTimeoutMs ? backoffMs * jitterFactor : void 0;
       }
       case "busy": {

@@ -122,6 +122,14 @@ record ApiClient(String baseUrl, String token) {
                 response.body().map(ApiClient::parseJson).iterator());
     }
 
+    OpenStream resumeQuery(String path) {
+        Stream<String> lines = HTTP_CLIENT
+                .sendAsync(createRequest("GET", path + "/results", new byte[0]), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .body();
+        return new OpenStream(path, lines.map(ApiClient::parseJson).iterator());
+    }
+
     Reply send(String method, String path, String body, String... headers) {
         return send(method, path, body.getBytes(StandardCharsets.UTF_8), headers);
     }

@@ -100,6 +100,21 @@ class QueryRoutingTest {
     }
 
     @Test
+    void keepsAForwardedStreamWhoseExecutorIsRemovedButResponds() {
+        String path = executor.client().startHeldQuery(null).path();
+        OpenStream forwarded = peer.client().resumeQuery(path);
+        cluster.members.remove(executor.member());
+
+        // Several heartbeats span a liveness check of the forwarding node.
+        for (int count = 0; count < 3; count++) {
+            forwarded.awaitEvent("progress");
+        }
+        cluster.pods.releaseHeldDocument();
+
+        assertThat(forwarded.awaitEvent("end").path("status").asText()).isEqualTo("complete");
+    }
+
+    @Test
     void closesAForwardedStreamThatStalls() throws IOException {
         OpenStream stream = executor.client().startHeldQuery(null);
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

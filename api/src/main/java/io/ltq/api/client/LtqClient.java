@@ -9,6 +9,7 @@ import io.ltq.api.QueryStatus;
 import io.ltq.api.QueryStream;
 import io.ltq.api.RowPage;
 import io.ltq.api.client.RetryingTransport.Call;
+import io.ltq.api.client.RetryingTransport.CallKind;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -73,7 +74,7 @@ public final class LtqClient {
 
     /** Starts a query and returns once it is accepted. A submission that gets no answer is sent again. */
     public QueryStream submitQuery(QueryRequest request) {
-        EventConnection connection = openConnection("POST", QUERIES_PATH, request);
+        EventConnection connection = openConnection(CallKind.SUBMISSION, "POST", QUERIES_PATH, request);
         return new ResumingQueryStream(
                 transport, connection, 0, createResumer(connection.getAccepted().id(), request.podCredential()));
     }
@@ -118,7 +119,9 @@ public final class LtqClient {
     /** Stops the traversal of a running query, which then ends as partial. */
     public void cancelQuery(String id) {
         transport.sendCall(
-                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, false), observer, (server, body) -> {
+                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, CallKind.JSON),
+                observer,
+                (server, body) -> {
                     try (body) {
                         return body.transferTo(OutputStream.nullOutputStream());
                     }
@@ -128,20 +131,21 @@ public final class LtqClient {
     private IntFunction<EventConnection> createResumer(String id, @Nullable PodCredential podCredential) {
         String prefix = formatQueryPath(id) + "/results?offset=";
         return offset -> podCredential == null
-                ? openConnection("GET", prefix + offset, null)
-                : openConnection("POST", prefix + offset, new ResumeBody(podCredential));
+                ? openConnection(CallKind.RESUME, "GET", prefix + offset, null)
+                : openConnection(CallKind.RESUME, "POST", prefix + offset, new ResumeBody(podCredential));
     }
 
-    private EventConnection openConnection(String method, String target, @Nullable Object body) {
-        return transport.sendCall(new Call(method, target, body, tokenSupplier, true), observer, EventConnection::new);
+    private EventConnection openConnection(CallKind kind, String method, String target, @Nullable Object body) {
+        return transport.sendCall(new Call(method, target, body, tokenSupplier, kind), observer, EventConnection::new);
     }
 
     private <T> T getJson(String target, Class<T> type) {
-        return transport.sendCall(new Call("GET", target, null, tokenSupplier, false), observer, (server, body) -> {
-            try (body) {
-                return Json.MAPPER.readValue(body.readAllBytes(), type);
-            }
-        });
+        return transport.sendCall(
+                new Call("GET", target, null, tokenSupplier, CallKind.JSON), observer, (server, body) -> {
+                    try (body) {
+                        return Json.MAPPER.readValue(body.readAllBytes(), type);
+                    }
+                });
     }
 
     private static String formatQueryPath(String id) {
@@ -153,7 +157,7 @@ public final class LtqClient {
         private final List<URI> servers;
         private Supplier<@Nullable String> tokenSupplier = () -> null;
         private Duration responseTimeout = Duration.ofSeconds(5);
-        private Duration silenceTimeout = Duration.ofSeconds(2);
+        private Duration silenceTimeout = Duration.ofMillis(1500);
         private Duration retryTimeout = Duration.ofSeconds(30);
         private Duration busyTimeout = Duration.ZERO;
         private @Nullable HttpClient httpClient;
@@ -186,7 +190,7 @@ public final class LtqClient {
             return this;
         }
 
-        /** Sets the silence after which a stream counts as cut, 2 s by default. Servers send an event every second. */
+        /** Sets the silence after which a stream counts as cut, 1.5 s by default. Servers send an event every second. */
         public Builder setSilenceTimeout(Duration silenceTimeout) {
             this.silenceTimeout = silenceTimeout;
             return this;

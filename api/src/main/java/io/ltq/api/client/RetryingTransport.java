@@ -13,8 +13,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,14 @@ final class RetryingTransport {
             String target,
             @Nullable Object body,
             Supplier<@Nullable String> tokenSupplier,
-            boolean isStream) {}
+            CallKind kind) {}
+
+    /** Selects the timeouts of a call. */
+    enum CallKind {
+        JSON,
+        SUBMISSION,
+        RESUME
+    }
 
     /** Decodes a successful response and takes over its body. An {@link IOException} makes the transport retry. */
     interface ResponseReader<T> {
@@ -38,7 +47,9 @@ final class RetryingTransport {
             @Nullable ErrorCode code, @Nullable String detail) {}
 
     private static final long BACKOFF_STEP_MILLIS = 50;
-    private static final long MAX_BACKOFF_MILLIS = 250;
+    private static final long EARLY_BACKOFF_MILLIS = 250;
+    private static final long MAX_BACKOFF_MILLIS = 2_000;
+    private static final int OUTAGE_PER_BACKOFF = 4;
     private static final int MAX_PROBLEM_BYTES = 65_536;
 
     private final ClientConfig config;
@@ -75,10 +86,11 @@ final class RetryingTransport {
         for (int failureCount = 0; ; failureCount++) {
             URI server = selector.selectServer();
             // Retry-After on a 503 counts whole seconds, far longer than a takeover needs.
-            long delayMillis = Math.min(failureCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS);
+            long delayMillis = computeBackoffMillis(failureCount, System.nanoTime() - startNanos);
             LtqException failure;
             try {
-                HttpResponse<InputStream> response = sendRequest(server, call, responseTimeout, observer);
+                HttpResponse<InputStream> response = sendRequest(
+                        server, call, failureCount == 0 ? getFirstResponseTimeout(call) : responseTimeout, observer);
                 selector.recordResponse(server);
                 if (response.statusCode() / 100 == 2) {
                     return reader.readResponse(server, response.body());
@@ -103,6 +115,13 @@ final class RetryingTransport {
         }
     }
 
+    /** A resume often follows the pause of a node that this client has not noticed, and is safe to repeat. */
+    private Duration getFirstResponseTimeout(Call call) {
+        return call.kind() == CallKind.RESUME
+                ? Collections.min(List.of(config.silenceTimeout(), config.responseTimeout()))
+                : config.responseTimeout();
+    }
+
     private Duration getRetryTimeout(ErrorCode code) {
         return switch (code) {
             case UNAVAILABLE -> config.retryTimeout();
@@ -115,7 +134,7 @@ final class RetryingTransport {
             URI server, Call call, Duration responseTimeout, Consumer<ConnectionAttempt> observer)
             throws IOException, InterruptedException {
         HttpRequest request = buildRequest(server, call, responseTimeout);
-        Duration readTimeout = call.isStream() ? config.silenceTimeout() : responseTimeout;
+        Duration readTimeout = call.kind() == CallKind.JSON ? responseTimeout : config.silenceTimeout();
         long startNanos = System.nanoTime();
         try {
             HttpResponse<InputStream> response = httpClient.send(request, headers -> new TimedBodyStream(readTimeout));
@@ -137,7 +156,7 @@ final class RetryingTransport {
     private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout) throws IOException {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(server + call.target()))
                 .timeout(responseTimeout)
-                .header("Accept", call.isStream() ? "application/x-ndjson" : "application/json");
+                .header("Accept", call.kind() == CallKind.JSON ? "application/json" : "application/x-ndjson");
         String token = call.tokenSupplier().get();
         if (token != null) {
             try {
@@ -176,14 +195,24 @@ final class RetryingTransport {
                 code, response.uri() + " answered HTTP " + response.statusCode() + " without a problem body", cause);
     }
 
-    /** Adds up to 50% of jitter to Retry-After, so that refused clients do not return together. */
+    /** Retries quickly for as long as a takeover lasts, and then ever more slowly, since the cause may be overload. */
+    private static long computeBackoffMillis(int failureCount, long outageNanos) {
+        long earlyMillis = Math.min(failureCount * BACKOFF_STEP_MILLIS, EARLY_BACKOFF_MILLIS);
+        long lateMillis = Math.min(TimeUnit.NANOSECONDS.toMillis(outageNanos) / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MILLIS);
+        return addJitter(Math.max(earlyMillis, lateMillis));
+    }
+
     private static long computeBusyDelayMillis(HttpResponse<?> response) {
         long seconds = response.headers()
                 .firstValue("Retry-After")
                 .filter(value -> value.matches("\\d{1,3}"))
                 .map(Long::parseLong)
                 .orElse(1L);
-        return (long) (Math.max(seconds * 1000, BACKOFF_STEP_MILLIS)
-                * ThreadLocalRandom.current().nextDouble(1, 1.5));
+        return addJitter(Math.max(seconds * 1000, BACKOFF_STEP_MILLIS));
+    }
+
+    /** Adds up to 50%, so that refused clients do not return together. */
+    private static long addJitter(long delayMillis) {
+        return (long) (delayMillis * ThreadLocalRandom.current().nextDouble(1, 1.5));
     }
 }

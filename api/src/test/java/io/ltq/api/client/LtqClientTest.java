@@ -16,11 +16,13 @@ import io.ltq.api.QueryStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,6 +92,23 @@ class LtqClientTest {
                 .containsExactly("Accepted", "0", "End");
         assertThat(attempts).extracting(ConnectionAttempt::httpStatus).containsExactly(201, 503, 200);
         assertThat(requests.get(2).line()).isEqualTo("GET /v1/queries/q1/results?offset=1");
+    }
+
+    @Test
+    void limitsFirstAttemptOfResumeToSilenceTimeout() throws IOException {
+        try (ServerSocket pausedServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            LtqClient client = LtqClient.newBuilder(
+                            List.of(URI.create("http://127.0.0.1:" + pausedServer.getLocalPort())))
+                    .setResponseTimeout(Duration.ofHours(1))
+                    .setSilenceTimeout(Duration.ofMillis(200))
+                    .setRetryTimeout(Duration.ZERO)
+                    .build();
+
+            assertThat(CompletableFuture.supplyAsync(() -> client.resumeQuery("q1", 0)))
+                    .failsWithin(Duration.ofMinutes(1))
+                    .withThrowableThat()
+                    .withMessageContaining("no answer from");
+        }
     }
 
     @Test

@@ -33,7 +33,8 @@ final class ClaimStore {
     Claim findClaim(QueryId id) {
         Optional<Claim> stored = readClaim(id);
         LogLocation location = stored.map(Claim::location).orElse(id.location());
-        LedgerOwner owner = LedgerOwner.of(catalog.findLedger(location.ledgerId())
+        LedgerOwner owner = LedgerOwner.of(catalog.findLedgerAfterSync(location.ledgerId())
+                .or(() -> catalog.findLedger(location.ledgerId()))
                 .orElseThrow(LogFailures::createNotFound)
                 .getValue());
         if (stored.isEmpty() && !id.isSignedWith(owner.idKey())) {

@@ -26,9 +26,6 @@ public interface QueryHandle {
 
     QueryEvent.Accepted getAccepted();
 
-    /** Returns the wall-clock time of the terminal event or, before it, of the latest start or resume. */
-    long getUpdatedAtMillis();
-
     /** Returns the number of rows so far. It is final once {@link #getTerminalEvent} has returned an event. */
     int getRowCount();
 

@@ -64,14 +64,14 @@ final class QueryRunner implements QueryState.Control {
 
     /** Starts a query whose log is empty. Traversal overlaps with the append of the request. */
     CompletableFuture<QueryHandle> startNewQuery() {
-        return startSlices(state.getUpdatedAtMillis());
+        return startSlices();
     }
 
     /** Continues a query after its earlier executors. With {@code isCancelled}, it sends no request. */
     CompletableFuture<QueryHandle> resumeQuery(boolean isCancelled) {
         isResumed = true;
         isCancelRequested = isCancelled;
-        return startSlices(services.getTimeSource().getEpochMillis());
+        return startSlices();
     }
 
     @Override
@@ -86,8 +86,8 @@ final class QueryRunner implements QueryState.Control {
         scheduler.wakeUp();
     }
 
-    private CompletableFuture<QueryHandle> startSlices(long nowMillis) {
-        state.publishStart(this, nowMillis);
+    private CompletableFuture<QueryHandle> startSlices() {
+        state.publishStart(this);
         scheduler.wakeUp();
         return acceptance;
     }
@@ -143,7 +143,7 @@ final class QueryRunner implements QueryState.Control {
         logged = null;
         committer.commitFirstRecord(
                 isResumed
-                        ? writer -> writer.writeResume(state.getUpdatedAtMillis())
+                        ? writer -> writer.writeResume(services.getTimeSource().getEpochMillis())
                         : writer -> writer.writeRequest(content.header()));
         return new QueryPipeline(services, context, content);
     }

@@ -40,7 +40,7 @@ final class QueryState implements QueryHandle {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
     private volatile @Nullable Control control;
-    private volatile long startedAtMillis;
+
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
     private volatile long cpuNanos;
@@ -54,7 +54,6 @@ final class QueryState implements QueryHandle {
         rows = new RowTable(header.accepted().variables());
         logged.rows().forEach(row -> rows.addRow(row.rank(), row.terms(), logged.dictionary()));
         durableRowCount = rows.getSize();
-        startedAtMillis = logged.resumedAtMillis();
     }
 
     static QueryState ofStoppedQuery(LoggedQuery logged) {
@@ -68,9 +67,8 @@ final class QueryState implements QueryHandle {
         return rows;
     }
 
-    void publishStart(Control newControl, long nowMillis) {
+    void publishStart(Control newControl) {
         control = newControl;
-        startedAtMillis = nowMillis;
     }
 
     void publishRowCount(int rowCount) {
@@ -125,12 +123,6 @@ final class QueryState implements QueryHandle {
     @Override
     public QueryEvent.Accepted getAccepted() {
         return header.accepted();
-    }
-
-    @Override
-    public long getUpdatedAtMillis() {
-        QueryEnding current = ending;
-        return current == null ? startedAtMillis : current.endedAtMillis();
     }
 
     @Override

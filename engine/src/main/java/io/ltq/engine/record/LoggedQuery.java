@@ -6,17 +6,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The content of a query's log. All terms are ids in {@code dictionary}, which a resuming executor goes on using.
- *
- * @param resumedAtMillis the wall-clock time at which the latest executor started
- */
+/** The content of a query's log. All terms are ids in {@code dictionary}, which a resuming executor goes on using. */
 public record LoggedQuery(
         QueryHeader header,
         TermDictionary dictionary,
         RowSource rows,
         List<PinnedDocument> pinnedDocuments,
-        long resumedAtMillis,
+
         @Nullable QueryEnding ending) {
     /** A row as the evaluator emitted it. */
     public record Row(int rank, int[] terms, int[] sortKey) {}
@@ -28,7 +24,6 @@ public record LoggedQuery(
 
     /** Returns the content of the log of a query that has just been accepted. */
     public static LoggedQuery ofHeader(QueryHeader header) {
-        return new LoggedQuery(
-                header, new TermDictionary(), consumer -> {}, List.of(), header.acceptedAtMillis(), null);
+        return new LoggedQuery(header, new TermDictionary(), consumer -> {}, List.of(), null);
     }
 }

@@ -23,7 +23,6 @@ public final class RecordReader {
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
-    private long resumedAtMillis;
 
     private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer) {
         this.dictionary = dictionary;
@@ -47,7 +46,7 @@ public final class RecordReader {
         if (header == null) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
-        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, resumedAtMillis, ending);
+        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, ending);
     }
 
     private void readRecord(byte[] record) {
@@ -67,11 +66,8 @@ public final class RecordReader {
     private void readItem(ByteReader input, OutcomeCodec outcomeCodec) {
         int tag = input.readUnsignedInt();
         switch (tag) {
-            case RecordFormat.REQUEST -> {
-                header = input.readJson(QueryHeader.class);
-                resumedAtMillis = header.acceptedAtMillis();
-            }
-            case RecordFormat.RESUME -> resumedAtMillis = input.readSigned();
+            case RecordFormat.REQUEST -> header = input.readJson(QueryHeader.class);
+            case RecordFormat.RESUME -> input.readSigned();
             case RecordFormat.ROW ->
                 rowConsumer.accept(new LoggedQuery.Row(input.readUnsignedInt(), readTerms(input), readTerms(input)));
             case RecordFormat.PIN ->

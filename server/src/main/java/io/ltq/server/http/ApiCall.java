@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ public final class ApiCall {
 
     private static final int MAX_BODY_BYTES = 2 << 20;
     private static final String FORWARDED_KEY = "ltq.forwarded";
-    private static final long RETRY_INTERVAL_MILLIS = 50;
+    private static final long MIN_RETRY_INTERVAL_MILLIS = 50;
+    private static final int WAIT_PER_RETRY_INTERVAL = 4;
 
     /** Serves a call. A thrown exception or a failed future becomes a problem response. */
     @FunctionalInterface
@@ -172,8 +174,10 @@ public final class ApiCall {
         return !isForwarded() && isUnanswered() && System.nanoTime() - receivedAtNanos < timeout.toNanos();
     }
 
+    /** The interval grows with the wait, because each attempt to locate a query calls the coordinators. */
     public Future<Void> awaitRetryInterval() {
-        return context.owner().timer(RETRY_INTERVAL_MILLIS);
+        long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos);
+        return context.owner().timer(Math.max(MIN_RETRY_INTERVAL_MILLIS, waitMillis / WAIT_PER_RETRY_INTERVAL));
     }
 
     private Future<Void> receiveBody() {

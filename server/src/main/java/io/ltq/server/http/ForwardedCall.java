@@ -14,7 +14,10 @@ import java.time.Duration;
 
 /**
  * One attempt to relay a call to another node. A paused or partitioned node closes no connection, so a periodic check
- * ends the attempt when the node leaves the cluster or its stream stalls. Confined to the call's event loop.
+ * ends the attempt when the node leaves the cluster before it responds, or its stream stalls. A stream that still
+ * flows outlasts a removal: the node may rejoin, and a resume would fence all its queries.
+ *
+ * <p>Confined to the call's event loop.
  */
 final class ForwardedCall {
     private static final long CHECK_INTERVAL_MILLIS = 100;
@@ -27,6 +30,7 @@ final class ForwardedCall {
     private final Membership membership;
     private final Promise<Void> completion = Promise.promise();
     private long readDeadlineNanos;
+    private boolean relaying;
     private boolean paused;
 
     ForwardedCall(ApiCall call, Member member, Membership membership, Duration headerTimeout) {
@@ -63,6 +67,7 @@ final class ForwardedCall {
         if (completion.future().isComplete()) {
             return;
         }
+        relaying = true;
         HttpServerResponse response = call.getResponse().setStatusCode(upstream.statusCode());
         for (String name : upstream.headers().names()) {
             response.putHeader(name, upstream.headers().getAll(name));
@@ -94,7 +99,7 @@ final class ForwardedCall {
 
     private void checkLiveness() {
         long overdueNanos = System.nanoTime() - readDeadlineNanos;
-        if (!membership.getMembers().contains(member)) {
+        if (!relaying && !membership.getMembers().contains(member)) {
             failAttempt("has left the cluster");
         } else if (overdueNanos > (paused ? ResponsePump.WRITE_TIMEOUT.toNanos() : 0)) {
             failAttempt("does not respond");

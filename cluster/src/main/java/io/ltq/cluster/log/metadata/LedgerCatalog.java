@@ -33,10 +33,15 @@ public final class LedgerCatalog {
         return store.readNode(getPath(ledgerId)).map(node -> decodeLedger(ledgerId, node));
     }
 
+    /** Saves the round trip to the leader. The state is at least as recent as that of this session's previous read. */
+    public Optional<Versioned<LedgerMetadata>> findLedgerAfterSync(long ledgerId) {
+        return store.readLocalNode(getPath(ledgerId)).map(node -> decodeLedger(ledgerId, node));
+    }
+
     public List<Versioned<LedgerMetadata>> readLedgers(LongPredicate idFilter) {
         return listLedgerIds().stream()
                 .filter(idFilter::test)
-                .flatMap(id -> store.readLocalNode(getPath(id)).map(node -> decodeLedger(id, node)).stream())
+                .flatMap(id -> findLedgerAfterSync(id).stream())
                 .toList();
     }
 
