@@ -5,70 +5,32 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that wait for a pod's permits. Each user has a FIFO lane, and the lanes take turns. Requests that serve
+ * A pod's queued foreground requests. Each user has a FIFO lane, and the lanes take turns. Requests that serve
  * many users have a lane of their own, which gets every second turn: a backlog of private requests must not delay a
- * document that everyone is waiting for.
- * Background requests come last, those of the oldest query first, until they are promoted to one of the other lanes. A
- * request that ended or changed lanes is dropped when it is next seen.
+ * document that everyone is waiting for. A request that ended or changed lanes is dropped when it is next seen.
  */
 final class FairQueue {
-    private static final Comparator<PodRequest> PROMOTION_ORDER =
-            Comparator.comparingLong(request -> request.promotionNanos);
-
     private final Object2ObjectLinkedOpenHashMap<String, ArrayDeque<PodRequest>> userLanes =
             new Object2ObjectLinkedOpenHashMap<>(2);
     private final ArrayDeque<PodRequest> sharedLane = new ArrayDeque<>(1);
-    private final Queue<PodRequest> backgroundLane = new PriorityQueue<>(4, PROMOTION_ORDER);
     private boolean sharedLaneHasTurn = true;
 
+    /** Adds a new request, or moves a queued one that has become shared. */
     void addRequest(PodRequest request) {
-        if (request.background) {
-            backgroundLane.add(request);
-        } else if (request.shared) {
+        if (request.shared) {
             sharedLane.add(request);
         } else {
             userLanes.computeIfAbsent(request.user, user -> new ArrayDeque<>(4)).add(request);
         }
     }
 
-    /** Records that the queued {@code request} serves several users. */
-    void shareRequest(PodRequest request) {
-        request.shared = true;
-        if (!request.background) {
-            addRequest(request);
-        }
-    }
-
-    void promoteRequest(PodRequest request) {
-        request.background = false;
-        addRequest(request);
-    }
-
-    /** Promotes the background requests that are due, and returns when the next one is. */
-    long promoteDueRequests(long nowNanos) {
-        for (PodRequest request = peekBackground(); request != null; request = peekBackground()) {
-            if (request.promotionNanos > nowNanos) {
-                return request.promotionNanos;
-            }
-            promoteRequest(request);
-        }
-        return Long.MAX_VALUE;
-    }
-
     boolean isEmpty() {
-        return !hasForegroundRequests() && peekBackground() == null;
-    }
-
-    boolean hasForegroundRequests() {
-        return peekShared() != null || hasUserRequests();
+        return peekShared() == null && !hasUserRequests();
     }
 
     /** Returns an upper bound, which is exact after {@link #listRequests}. */
@@ -79,19 +41,18 @@ final class FairQueue {
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
         return sharedLane.size()
-                + backgroundLane.size()
                 + userLanes.values().stream().mapToInt(ArrayDeque::size).sum();
     }
 
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */
     boolean isNextPaced() {
-        PodRequest next = hasForegroundRequests() ? peekShared() : peekBackground();
+        PodRequest next = peekShared();
         return next != null && next.paced && !hasUserRequests();
     }
 
     /**
-     * Ends the pacing of all shared requests and returns their number, at least 1. A query needs the last of a pod's
-     * documents, so it waits less if they are fetched together than in turn.
+     * Ends the pacing of all queued requests and returns their number. A query needs the last of a pod's documents, so
+     * it waits less if they are fetched together than in turn.
      */
     int releasePacedRequests() {
         int releasedCount = 0;
@@ -99,14 +60,11 @@ final class FairQueue {
             releasedCount += request.paced && request.state == PodRequest.State.QUEUED ? 1 : 0;
             request.paced = false;
         }
-        return Math.max(1, releasedCount);
+        return releasedCount;
     }
 
-    /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
+    /** Removes the request whose turn it is from this non-empty queue. */
     PodRequest removeNext() {
-        if (!hasForegroundRequests()) {
-            return backgroundLane.remove();
-        }
         boolean takeShared = !hasUserRequests() || sharedLaneHasTurn;
         if (takeShared && peekShared() != null) {
             sharedLaneHasTurn = false;
@@ -131,8 +89,6 @@ final class FairQueue {
                 turns.add(lane);
             }
         }
-        backgroundLane.removeIf(FairQueue::hasLeftBackgroundLane);
-        requests.addAll(backgroundLane);
         return requests;
     }
 
@@ -141,13 +97,6 @@ final class FairQueue {
             sharedLane.remove();
         }
         return sharedLane.peek();
-    }
-
-    private @Nullable PodRequest peekBackground() {
-        while (!backgroundLane.isEmpty() && hasLeftBackgroundLane(backgroundLane.element())) {
-            backgroundLane.remove();
-        }
-        return backgroundLane.peek();
     }
 
     private boolean hasUserRequests() {
@@ -162,10 +111,6 @@ final class FairQueue {
             }
         }
         return false;
-    }
-
-    private static boolean hasLeftBackgroundLane(PodRequest request) {
-        return !request.background || request.state != PodRequest.State.QUEUED;
     }
 
     private static boolean hasLeftUserLane(PodRequest request) {

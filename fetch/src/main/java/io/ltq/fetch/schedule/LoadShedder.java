@@ -20,6 +20,9 @@ final class LoadShedder {
 
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final int MIN_USER_COUNT = 4;
+
+    /** The limit allows this many requests in 3 s. If they take longer, the cause may be a slow owner, so none is shed. */
+    private static final int MIN_KEPT_REQUEST_COUNT = 3 * SendAuthority.POD_PERMIT_COUNT;
     /**
      * From this level on the excess is sustained, and a waiter is kept only if it is served in half its time: a longer
      * queue serves nobody more, and leaves those it serves no time for the document's links.
@@ -36,7 +39,7 @@ final class LoadShedder {
     }
 
     /** Skips the waiters that would time out like the pod's last requests. */
-    void skipIfUnavailable(Pod pod, FairQueue queue, long nowNanos) {
+    void skipIfUnavailable(Pod pod, PodQueue queue, long nowNanos) {
         if (nowNanos < pod.unavailableUntilNanos && scheduler.clock.getMonotonicNanos() - pod.evidenceExpiryNanos < 0) {
             for (PodRequest request : queue.listRequests()) {
                 skipWaiters(
@@ -48,7 +51,7 @@ final class LoadShedder {
     }
 
     /** Reviews a queue that waits for the pod, not for authority. */
-    void reviewQueue(Pod pod, FairQueue queue, long nowNanos) {
+    void reviewQueue(Pod pod, PodQueue queue, long nowNanos) {
         skipIfUnavailable(pod, queue, nowNanos);
         if (nowNanos < pod.pausedUntilNanos) {
             FetchResult result = pod.pauseStatus == RetryPolicy.TOO_MANY_REQUESTS ? RATE_LIMITED : UNAVAILABLE;
@@ -63,7 +66,7 @@ final class LoadShedder {
         }
     }
 
-    private boolean shedExcess(Pod pod, FairQueue queue) {
+    private boolean shedExcess(Pod pod, PodQueue queue) {
         if (queue.getUserCount() < MIN_USER_COUNT) {
             return false;
         }
@@ -72,17 +75,17 @@ final class LoadShedder {
         int waitDivisor = pod.overloadLevel >= SUSTAINED_OVERLOAD_LEVEL ? 2 : 1;
         // The estimate assumes all permits: those that this process lacks are the engine's fault, not the pod's.
         long intervalNanos = pod.getSendIntervalNanos(SendAuthority.POD_PERMIT_COUNT);
-        long delayNanos = pod.meanResponseNanos;
+        int keptCount = 0;
         boolean shed = false;
         for (PodRequest request : requests) {
             scheduler.coalescer.removeWaiters(
                     request, waiter -> waiter.requester.isClosed(), scheduler.outcomes::discardWaiter);
-            if (manyUsers && !request.shared && request.hasWaiters()) {
-                long expectedDelayNanos = delayNanos;
+            if (manyUsers && keptCount >= MIN_KEPT_REQUEST_COUNT && !request.shared && request.hasWaiters()) {
+                long expectedDelayNanos = pod.meanResponseNanos + keptCount * intervalNanos;
                 skipWaiters(request, waiter -> isTooLate(waiter, expectedDelayNanos, waitDivisor), RATE_LIMITED);
                 shed |= !request.hasWaiters();
             }
-            delayNanos += request.hasWaiters() ? intervalNanos : 0;
+            keptCount += request.hasWaiters() ? 1 : 0;
         }
         return shed;
     }

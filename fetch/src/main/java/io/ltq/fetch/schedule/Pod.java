@@ -32,7 +32,7 @@ final class Pod {
     int shard;
     /** Present only while requests wait for permits. */
     @Nullable
-    FairQueue queue;
+    PodQueue queue;
     /** Present while this stands for an origin's URLs of unknown storage root. */
     @Nullable
     UndiscoveredOrigin undiscovered;

@@ -34,6 +34,9 @@ public final class PodScheduler {
     /** With fewer permits than this, a queue is held up by a handover rather than by the pod limit. */
     private static final int MIN_REGULAR_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
 
+    /** A background queue up to this length is serviced with each new request, while it is in the processor's cache. */
+    private static final int MAX_EAGER_QUEUE_LENGTH = 16;
+
     final SchedulerHost host;
     final RunningClock clock;
     final FetchCounters counters;
@@ -189,11 +192,14 @@ public final class PodScheduler {
         Pod pod = request.pod;
         reserve.recordDelay(pod, waiter);
         waiter.setFaultDelayed(pod.faultDelayed, clock.getMonotonicNanos());
-        if (pod.queue != null && (pod.faultDelayed || pod.queue.hasForegroundRequests() || request.background)) {
+        if (pod.queue != null
+                && (pod.faultDelayed
+                        || pod.queue.hasForegroundRequests()
+                        || pod.queue.estimateLength() > MAX_EAGER_QUEUE_LENGTH)) {
             pod.queue.addRequest(request);
             wheel.schedulePod(pod, clock.getNanos());
         } else {
-            FairQueue queue = requireNonNullElseGet(pod.queue, FairQueue::new);
+            PodQueue queue = requireNonNullElseGet(pod.queue, PodQueue::new);
             queue.addRequest(request);
             pod.queue = queue;
             pod.nextSheddingNanos = clock.getNanos() + LoadShedder.FIRST_REVIEW_NANOS;
@@ -216,7 +222,7 @@ public final class PodScheduler {
         }
     }
 
-    private void serviceQueue(Pod pod, FairQueue queue) {
+    private void serviceQueue(Pod pod, PodQueue queue) {
         long nowNanos = clock.getNanos();
         int permitCount = getPermitCount(pod.shard);
         // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
@@ -260,7 +266,7 @@ public final class PodScheduler {
     }
 
     /** Sends what the pod may receive now, and returns the earliest time at which it may receive more. */
-    private long sendQueuedRequests(Pod pod, FairQueue queue, int permitCount) {
+    private long sendQueuedRequests(Pod pod, PodQueue queue, int permitCount) {
         long nowNanos = clock.getNanos();
         if (nowNanos < pod.pausedUntilNanos) {
             return pod.pausedUntilNanos;
@@ -285,7 +291,7 @@ public final class PodScheduler {
     }
 
     /** Returns the waiters of a shard that has moved, and now and then drops those of closed sessions. */
-    private void releaseFaultDelayedWaiters(Pod pod, FairQueue queue, boolean ownedElsewhere) {
+    private void releaseFaultDelayedWaiters(Pod pod, PodQueue queue, boolean ownedElsewhere) {
         if (!ownedElsewhere && clock.getNanos() < pod.nextSheddingNanos) {
             return;
         }

@@ -113,6 +113,18 @@ class SharingTest {
     }
 
     @Test
+    void neverShedsShortQueueBehindSlowResponses() {
+        pods.responder = arrival -> Reply.of(200, 2900);
+        List<Demand> demands = IntStream.range(0, 10)
+                .mapToObj(user -> pods.requestDocuments("user" + user, "/pod/" + user, 4))
+                .flatMap(List::stream)
+                .toList();
+        pods.runFor(20_000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+
+    @Test
     void distinguishesWithheldRejectedAndDenied() {
         pods.responder = arrival -> Reply.of(Integer.parseInt(arrival.path().substring("/pod/".length())), 10);
         assertThat(pods.fetchDocument("alice", "/pod/401").getReason()).isEqualTo(Reason.CREDENTIAL_REJECTED);
