@@ -9,6 +9,7 @@ import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
@@ -16,7 +17,7 @@ import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadReport;
-import io.ltq.server.admission.OverloadCompensator;
+import io.ltq.server.admission.LoadSources;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.Failures;
@@ -101,7 +102,7 @@ final class Node implements AutoCloseable {
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
         engine = new QueryEngine(
                 EngineConfig.DEFAULT,
-                new OverloadCompensator(fetcher, this::getOverloadNanos),
+                (context, listener) -> regulateSession(fetcher.openSession(context, listener)),
                 time,
                 this::selectEventLoop,
                 parsers);
@@ -223,8 +224,8 @@ final class Node implements AutoCloseable {
         return admission.selectEventLoop();
     }
 
-    private long getOverloadNanos() {
-        return admission.getOverloadNanos();
+    private FetchSession regulateSession(FetchSession session) {
+        return admission.regulateSession(session);
     }
 
     private NodeLoad getLoad() {
@@ -243,8 +244,11 @@ final class Node implements AutoCloseable {
         return new AdmissionController(
                 eventLoops,
                 targets,
-                () -> (double) engine.getStatistics().getRetainedBytes() / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
-                fetcher::getPeerLoads);
+                new LoadSources(
+                        () -> (double) engine.getStatistics().getRetainedBytes()
+                                / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
+                        fetcher::getPeerLoads,
+                        fetcher::getQueuedRequestCount));
     }
 
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */

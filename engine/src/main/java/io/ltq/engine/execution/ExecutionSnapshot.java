@@ -12,15 +12,16 @@ import java.util.Map;
  * @param outcomeCounts the number of documents per {@link Outcome} ordinal
  * @param pendingCount the documents without an outcome, as far as the budget allows them to be read
  * @param workingBytes the estimated heap that is released when the query stops
+ * @param cpuNanos the time for which the query has run on its thread in this process
  */
-record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingBytes) {
-    static final ExecutionSnapshot EMPTY = ofCounts(Map.of());
+record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingBytes, long cpuNanos) {
+    static final ExecutionSnapshot EMPTY = ofCounts(Map.of(), 0);
 
-    static ExecutionSnapshot ofCounts(Map<Outcome, Integer> counts) {
+    static ExecutionSnapshot ofCounts(Map<Outcome, Integer> counts, long cpuNanos) {
         int[] outcomeCounts = Arrays.stream(Outcome.values())
                 .mapToInt(outcome -> counts.getOrDefault(outcome, 0))
                 .toArray();
-        return new ExecutionSnapshot(outcomeCounts, 0, 0);
+        return new ExecutionSnapshot(outcomeCounts, 0, 0, cpuNanos);
     }
 
     static ExecutionSnapshot ofDocuments(DocumentTable documents, int maxDocuments, long workingBytes) {
@@ -30,7 +31,11 @@ record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingByte
             settledCount += count;
         }
         int maxSettledCount = Math.min(documents.getSize(), maxDocuments + outcomeCounts[Outcome.SKIPPED.ordinal()]);
-        return new ExecutionSnapshot(outcomeCounts, maxSettledCount - settledCount, workingBytes);
+        return new ExecutionSnapshot(outcomeCounts, maxSettledCount - settledCount, workingBytes, 0);
+    }
+
+    ExecutionSnapshot withCpuNanos(long newCpuNanos) {
+        return new ExecutionSnapshot(outcomeCounts, pendingCount, workingBytes, newCpuNanos);
     }
 
     int getCount(Outcome outcome) {

@@ -69,6 +69,15 @@ final class QueryPipeline {
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
     }
 
+    /** Returns whether the fetcher throttles this query now. If so, a slice starts when it may continue. */
+    boolean pauseIfThrottled() {
+        long throttledNanos = phase == Phase.TRAVERSING ? traversal.reserveSlice() : 0;
+        if (throttledNanos > 0) {
+            context.scheduler().wakeUpAt(timings.getNowNanos() + throttledNanos);
+        }
+        return throttledNanos > 0;
+    }
+
     /** Does a bounded amount of computation, and returns whether more remains. */
     boolean runRound() {
         if (context.committer().isCommitting()) {

@@ -102,7 +102,8 @@ final class QueryRunner implements QueryState.Control {
             if (pipeline == null) {
                 pipeline = createPipeline();
             }
-            return runPipeline(pipeline);
+            boolean isPaused = !isCancelRequested && pipeline.pauseIfThrottled();
+            return !isPaused && runPipeline(pipeline);
         } catch (RejectedExecutionException e) {
             LOGGER.debug(
                     "Abandoning query {}: an executor has shut down",
@@ -158,9 +159,8 @@ final class QueryRunner implements QueryState.Control {
         }
         boolean hasWork = running.finishSlice(isCancelRequested);
         ExecutionSnapshot snapshot = running.takeSnapshot();
-        state.publishSnapshot(snapshot);
-        account.recordSlice(timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes());
-        state.publishCpuNanos(account.getCpuNanos());
+        state.publishSnapshot(
+                account.recordSlice(timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes()));
         if (running.isFinished()) {
             commitEnding(running.buildEnding(services.getTimeSource().getEpochMillis()));
             return false;

@@ -43,7 +43,6 @@ final class QueryState implements QueryHandle {
 
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
-    private volatile long cpuNanos;
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
@@ -83,10 +82,6 @@ final class QueryState implements QueryHandle {
         notifyListeners();
     }
 
-    void publishCpuNanos(long newCpuNanos) {
-        cpuNanos = newCpuNanos;
-    }
-
     void publishSnapshot(ExecutionSnapshot newSnapshot) {
         snapshot = newSnapshot;
     }
@@ -98,7 +93,8 @@ final class QueryState implements QueryHandle {
         snapshot = ExecutionSnapshot.ofCounts(
                 newEnding != null && newEnding.event() instanceof QueryEvent.End end
                         ? end.counts()
-                        : snapshot.getCounts());
+                        : snapshot.getCounts(),
+                snapshot.cpuNanos());
         ending = newEnding;
         isAbandoned = newEnding == null;
         notifyListeners();
@@ -181,7 +177,7 @@ final class QueryState implements QueryHandle {
 
     @Override
     public long getCpuNanos() {
-        return cpuNanos;
+        return snapshot.cpuNanos();
     }
 
     @Override

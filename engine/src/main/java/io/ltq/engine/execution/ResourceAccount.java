@@ -23,7 +23,6 @@ final class ResourceAccount {
     private final EngineStatistics statistics;
     private ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
     private long retainedBytes;
-    private long cpuNanos;
 
     ResourceAccount(EngineConfig config, EngineStatistics statistics) {
         this.config = config;
@@ -31,19 +30,16 @@ final class ResourceAccount {
         statistics.runningQueryCount.incrementAndGet();
     }
 
-    long getCpuNanos() {
-        return cpuNanos;
-    }
-
-    void recordSlice(long sliceNanos, ExecutionSnapshot newSnapshot, long newRetainedBytes) {
+    /** Returns {@code newSnapshot} with the query's CPU time so far. */
+    ExecutionSnapshot recordSlice(long sliceNanos, ExecutionSnapshot newSnapshot, long newRetainedBytes) {
         long chargedNanos = Math.min(sliceNanos, MAX_SLICE_CHARGE_NANOS);
-        cpuNanos += chargedNanos;
         statistics.cpuNanos.add(chargedNanos);
         statistics.documentsRead.add((long) newSnapshot.getCount(Outcome.READ) - snapshot.getCount(Outcome.READ));
         statistics.documentsPending.add((long) newSnapshot.pendingCount() - snapshot.pendingCount());
         statistics.retainedBytes.addAndGet(newRetainedBytes - retainedBytes);
-        snapshot = newSnapshot;
+        snapshot = newSnapshot.withCpuNanos(snapshot.cpuNanos() + chargedNanos);
         retainedBytes = newRetainedBytes;
+        return snapshot;
     }
 
     /** Throws {@link LtqException} if the recorded usage, of which {@code rowBytes} hold rows, exceeds a limit. */
@@ -67,7 +63,7 @@ final class ResourceAccount {
                     "the node's queries need more than " + config.maxTotalMemoryBytes()
                             + " bytes of memory, and this one, with " + retainedBytes + ", is among the largest");
         }
-        if (cpuNanos > config.maxQueryCpuTime().toNanos()) {
+        if (snapshot.cpuNanos() > config.maxQueryCpuTime().toNanos()) {
             throw new LtqException(
                     ErrorCode.CPU_LIMIT_EXCEEDED,
                     "the query needs more than " + config.maxQueryCpuTime().toMillis() + " ms of CPU time");

@@ -9,6 +9,14 @@ public interface FetchSession extends AutoCloseable {
      */
     void requestDocument(int requestId, String url, FetchPriority priority);
 
+    /**
+     * Returns the nanoseconds for which a query that has reached {@code knownUrlCount} URLs must wait before it calls
+     * this method again, or 0 if it may run a slice now. The wait counts as a fault delay.
+     */
+    default long reserveSlice(int knownUrlCount) {
+        return 0;
+    }
+
     /** Submits the queued requests as one batch. */
     void flushRequests();
 

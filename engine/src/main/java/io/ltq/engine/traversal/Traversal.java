@@ -101,6 +101,11 @@ public final class Traversal {
         totalStepCount += stepCount;
     }
 
+    /** Returns the nanoseconds for which the fetcher throttles this query, or 0 if it may run a slice now. */
+    public long reserveSlice() {
+        return loader.reserveSlice(documents.getSize());
+    }
+
     /**
      * Sends a batch of requests and returns whether more may be ready. It sends none while a document's links are only
      * partly extracted, because the frontier does not know yet whether that document is a hub. Background requests wait

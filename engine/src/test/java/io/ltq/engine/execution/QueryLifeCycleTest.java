@@ -105,6 +105,22 @@ class QueryLifeCycleTest {
         assertThat(scheduler.getElapsedMillis()).isBetween(maxElapsedMillis - 3, maxElapsedMillis);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, read, 5000", "true, cancelled, 1000"})
+    void throttledQueryWaitsUnlessItIsCancelled(boolean isCancelled, String expectedOutcome, long expectedMillis) {
+        web.setThrottle(urlCount -> urlCount > 1 ? Math.max(0, 3_000 - scheduler.getElapsedMillis()) * 1_000_000 : 0);
+        web.putTurtle("me", "<me> :follows <fast> .");
+        web.putTurtle("fast", "<fast> :follows <slow> .");
+        QueryHandle query = startQuery("SELECT ?name { <me> :follows/:follows/:name ?name }");
+        scheduler.advanceMillis(1_000);
+        assertThat(web.getRequestedPaths()).doesNotContain("slow");
+        if (isCancelled) {
+            query.cancelQuery();
+        }
+        assertThat(Simulation.summarizeManifest(simulation.finishQuery(query))).containsEntry("slow", expectedOutcome);
+        assertThat(scheduler.getElapsedMillis()).isBetween(expectedMillis, expectedMillis + 50);
+    }
+
     @Test
     void crossProductFailsDurablyAtMemoryLimit() {
         web.putTurtle(

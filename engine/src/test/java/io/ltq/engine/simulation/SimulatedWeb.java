@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /** An in-memory web on the simulated clock. It keeps every body that it served, so that answers can be checked. */
 public final class SimulatedWeb implements DocumentFetcher {
@@ -38,6 +39,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
     private long faultDelayNanos;
+    private IntToLongFunction throttle = knownUrlCount -> 0;
     private int openSessionCount;
 
     SimulatedWeb(SimulatedScheduler scheduler) {
@@ -78,6 +80,11 @@ public final class SimulatedWeb implements DocumentFetcher {
 
     public void setDelayMillis(Function<String, Integer> delayMillis) {
         this.delayMillis = delayMillis;
+    }
+
+    /** Sets the implementation of {@link FetchSession#reserveSlice}. */
+    public void setThrottle(IntToLongFunction throttle) {
+        this.throttle = throttle;
     }
 
     public void setFaultDelay(Duration faultDelay) {
@@ -155,6 +162,11 @@ public final class SimulatedWeb implements DocumentFetcher {
                         () -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
             });
             queuedUrls.clear();
+        }
+
+        @Override
+        public long reserveSlice(int knownUrlCount) {
+            return throttle.applyAsLong(knownUrlCount);
         }
 
         @Override

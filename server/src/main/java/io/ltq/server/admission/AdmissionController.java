@@ -7,6 +7,7 @@ import io.ltq.api.Reason;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.FetchSession;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,8 +19,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,9 @@ public final class AdmissionController implements AutoCloseable {
 
     /** The right of one query to run here. Its holder calls exactly one of the two methods. */
     public final class Permit {
-        private final AdmissionPolicy.Ticket ticket;
+        private final Ticket ticket;
 
-        private Permit(AdmissionPolicy.Ticket ticket) {
+        private Permit(Ticket ticket) {
             this.ticket = ticket;
         }
 
@@ -66,10 +65,10 @@ public final class AdmissionController implements AutoCloseable {
     private final PeerSelector peerSelector;
     private final EventLoopBalancer eventLoops;
     private final CpuMonitor cpu;
+    private final WorkThrottle throttle;
     private final OverloadClock overloadClock = new OverloadClock();
-    private final DoubleSupplier memoryUtilization;
-    private final Supplier<Map<Member, PeerLoad>> peerLoads;
-    private final Map<AdmissionPolicy.Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
+    private final LoadSources sources;
+    private final Map<Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
     private final MovingAverage meanLagSeconds = new MovingAverage(GAUGE_AVERAGING_SECONDS, 0);
@@ -77,22 +76,14 @@ public final class AdmissionController implements AutoCloseable {
     private volatile List<Peer> readyPeers = List.of();
     private long lastSampleNanos = System.nanoTime();
 
-    /**
-     * Starts sampling.
-     *
-     * @param memoryUtilization the used share of the memory for running queries
-     */
-    public AdmissionController(
-            EventLoops eventLoops,
-            AdmissionTargets targets,
-            DoubleSupplier memoryUtilization,
-            Supplier<Map<Member, PeerLoad>> peerLoads) {
+    /** Starts sampling. */
+    public AdmissionController(EventLoops eventLoops, AdmissionTargets targets, LoadSources sources) {
         this.eventLoops = new EventLoopBalancer(eventLoops, System::nanoTime);
-        this.memoryUtilization = memoryUtilization;
-        this.peerLoads = peerLoads;
+        this.sources = sources;
         int coreCount = Runtime.getRuntime().availableProcessors();
         policy = new AdmissionPolicy(coreCount, targets);
         peerSelector = new PeerSelector(targets);
+        throttle = new WorkThrottle(policy.getSpareRate(), System.nanoTime());
         cpu = new CpuMonitor(coreCount);
         sampler.scheduleWithFixedDelay(this.eventLoops::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
@@ -121,13 +112,18 @@ public final class AdmissionController implements AutoCloseable {
 
     /** Returns a permit, or null if this node has no room. */
     public @Nullable Permit tryAdmitQuery(Submission submission) {
-        AdmissionPolicy.Ticket ticket = policy.tryAdmitQuery(submission);
+        Ticket ticket = policy.tryAdmitQuery(submission);
         return ticket == null ? null : new Permit(ticket);
+    }
+
+    /** Returns false while further takeovers must wait, here or at another node, for earlier queries to progress. */
+    public boolean hasRoomForTakeover() {
+        return policy.hasRoomForTakeover();
     }
 
     /** Returns a permit whatever the load, for a query that the cluster has already accepted. */
     public Permit admitResumedQuery(String user, QueryRequest request) {
-        return new Permit(policy.admitQuery(Submission.of(user, request)));
+        return new Permit(policy.admitResumedQuery(Submission.of(user, request)));
     }
 
     /** Returns the event loop on which the next query should run. */
@@ -148,7 +144,7 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     public boolean hasPeerReports() {
-        return !peerLoads.get().isEmpty();
+        return !sources.peerLoads().get().isEmpty();
     }
 
     /** Returns whether no query holds a permit. */
@@ -160,9 +156,9 @@ public final class AdmissionController implements AutoCloseable {
         return policy.createReport();
     }
 
-    /** Returns the total time that a query running since this node's start would have lost to queues. */
-    public long getOverloadNanos() {
-        return overloadClock.getLostNanos();
+    /** Wraps the fetch session of one query; see {@link RegulatedSession}. */
+    public FetchSession regulateSession(FetchSession session) {
+        return new RegulatedSession(session, throttle, overloadClock, System::nanoTime);
     }
 
     public double getLagSeconds() {
@@ -211,7 +207,7 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private void sampleLoad(double intervalSeconds) {
-        Map<Member, PeerLoad> loads = peerLoads.get();
+        Map<Member, PeerLoad> loads = sources.peerLoads().get();
         readyPeers = listReadyPeers(loads);
         double lagSeconds = eventLoops.sampleLagSeconds(intervalSeconds);
         double pathDelaySeconds = loads.values().stream()
@@ -221,13 +217,16 @@ public final class AdmissionController implements AutoCloseable {
                 / 1e9;
         meanLagSeconds.addSample(lagSeconds, intervalSeconds);
         meanPathDelaySeconds.addSample(pathDelaySeconds, intervalSeconds);
+        // By Little's law, this is the mean wait per document at the rate limit.
+        double windowDelaySeconds = (double) sources.queuedRequestCount().getAsLong() / policy.getRateLimit();
         // The path delay includes the wait for the reading event loop, so the two are not added.
         LoadSample sample = new LoadSample(
                 intervalSeconds,
                 cpu.sampleUtilization(intervalSeconds),
-                Math.max(lagSeconds, pathDelaySeconds),
-                memoryUtilization.getAsDouble());
+                Math.max(lagSeconds, pathDelaySeconds) + windowDelaySeconds,
+                sources.memoryUtilization().getAsDouble());
         policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
+        throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(
                 intervalSeconds, Math.max(getLoadReport().delaySeconds(), getClusterDelaySeconds()));
     }

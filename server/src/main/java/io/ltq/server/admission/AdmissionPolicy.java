@@ -25,6 +25,9 @@ final class AdmissionPolicy {
     /** The buckets act as one, so their mean fills this far only if the whole cluster exceeds its limit. */
     private static final double SATURATED_PRESSURE = 0.6;
 
+    /** Accepted queries of any size must end, also while others use the whole rate limit. */
+    private static final double MIN_SPARE_SHARE = 0.15;
+
     private static final double AVERAGING_SECONDS = 0.5;
     private static final double MAX_DELAY_SECONDS = 0.3;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
@@ -32,46 +35,30 @@ final class AdmissionPolicy {
     private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
     private static final int MAX_TEMPLATE_COUNT = 10_000;
 
-    /** One admitted query. Its fields are guarded by the policy's lock. */
-    static final class Ticket {
-        private final Submission submission;
-        private final Priority priority;
-        private final QueryTemplate template;
-        private final double admittedAtSeconds;
-        private QueryUsage usage = QueryUsage.NONE;
-        private double charge;
-
-        private Ticket(Submission submission, Priority priority, QueryTemplate template, double admittedAtSeconds) {
-            this.submission = submission;
-            this.priority = priority;
-            this.template = template;
-            this.admittedAtSeconds = admittedAtSeconds;
-        }
-    }
+    /** The work of recent takeovers, in seconds of the rate limit, from which further ones wait. */
+    private static final double MAX_TAKEOVER_SECONDS = 5;
 
     private final int coreCount;
     private final AdmissionTargets targets;
+    private final RunningQueries running;
     private final RateController rateController;
     private final WorkBacklog backlog = new WorkBacklog();
     private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
             .maximumSize(MAX_TEMPLATE_COUNT)
             .executor(Runnable::run)
             .build();
-    private final MovingAverage workRate = new MovingAverage(AVERAGING_SECONDS, 0);
+    private final RateMeter workRate = new RateMeter(AVERAGING_SECONDS);
+    private final RateMeter unthrottledWorkRate = new RateMeter(AVERAGING_SECONDS);
     private final MovingAverage utilization = new MovingAverage(AVERAGING_SECONDS, 0);
     private final DelayFilter delay;
     private double memoryUtilization;
     private ClusterLoad cluster = new ClusterLoad(new LoadReport(0, 0, 0, 0, 0), List.of());
-    private int runningQueryCount;
-    private double workSinceSample;
-
-    /** A clock that advances only while the CPU is below its target utilization. */
-    private double unsaturatedSeconds;
 
     AdmissionPolicy(int coreCount, AdmissionTargets targets) {
         this.coreCount = coreCount;
         this.targets = targets;
         delay = new DelayFilter(targets.getDelaySeconds());
+        running = new RunningQueries(coreCount);
         rateController = new RateController(coreCount, targets);
     }
 
@@ -81,14 +68,17 @@ final class AdmissionPolicy {
     }
 
     synchronized Priority getPriority(Submission submission) {
-        return backlog.getPriority(
-                submission.user(), getTemplate(submission).predictWork(submission.maxDocuments(), QueryUsage.NONE));
+        QueryTemplate template = getTemplate(submission);
+        return template.isUnmeasuredBurst()
+                ? Priority.LOW
+                : backlog.getPriority(
+                        submission.user(), template.predictWork(submission.maxDocuments(), QueryUsage.NONE));
     }
 
     /** Returns whether a query of {@code priority} would be accepted now. */
     synchronized boolean hasRoom(Priority priority) {
         // Queries that each have a core to themselves do not delay each other, whatever the rate limit is.
-        boolean hasIdleCore = priority == Priority.NORMAL && runningQueryCount < coreCount;
+        boolean hasIdleCore = priority == Priority.NORMAL && running.getCount() < coreCount;
         return hasIdleCore ? !lacksResources(priority) : getPressure(priority) < 1;
     }
 
@@ -102,20 +92,34 @@ final class AdmissionPolicy {
         return hasRoom(getPriority(submission)) ? admitQuery(submission) : null;
     }
 
+    /** Returns whether a takeover may start now. Takeovers ignore the backlog, so they displace new queries. */
+    synchronized boolean hasRoomForTakeover() {
+        return !running.isAccumulating(Priority.NORMAL)
+                && running.computeTakeoverWork() < MAX_TAKEOVER_SECONDS * getBurstRate();
+    }
+
+    synchronized Ticket admitResumedQuery(Submission submission) {
+        Ticket ticket = admitQuery(submission);
+        ticket.isResumed = true;
+        return ticket;
+    }
+
     /** Admits a query whatever the load. */
     synchronized Ticket admitQuery(Submission submission) {
-        Ticket ticket = new Ticket(submission, getPriority(submission), getTemplate(submission), unsaturatedSeconds);
+        Ticket ticket = new Ticket(submission, getPriority(submission), getTemplate(submission));
         ticket.template.recordStartedQuery();
-        runningQueryCount++;
-        workSinceSample += QueryUsage.OVERHEAD_WORK;
+        running.addTicket(ticket);
+        workRate.addWork(QueryUsage.OVERHEAD_WORK);
         recordUsage(ticket, QueryUsage.NONE);
         return ticket;
     }
 
     synchronized void recordUsage(Ticket ticket, QueryUsage usage) {
-        workSinceSample += Math.max(0, usage.getCompletedWork() - ticket.usage.getCompletedWork());
+        double work = Math.max(0, usage.getCompletedWork() - ticket.usage.getCompletedWork());
+        workRate.addWork(work);
+        unthrottledWorkRate.addWork(usage.getKnownCount() <= WorkBacklog.MAX_NORMAL_WORK ? work : 0);
         ticket.usage = usage;
-        ticket.template.recordRunningQuery(usage, unsaturatedSeconds - ticket.admittedAtSeconds);
+        ticket.template.recordRunningQuery(usage, ticket.unsaturatedSeconds);
         setCharge(
                 ticket, Math.max(ticket.charge, ticket.template.predictWork(ticket.submission.maxDocuments(), usage)));
     }
@@ -124,7 +128,8 @@ final class AdmissionPolicy {
     synchronized void releaseTicket(Ticket ticket, boolean truncated) {
         ticket.template.recordStoppedQuery(ticket.usage, truncated);
         setCharge(ticket, ticket.usage.getCompletedWork());
-        if (--runningQueryCount == 0) {
+        running.removeTicket(ticket);
+        if (isIdle()) {
             // All admitted work is done, however low the rate limit is.
             backlog.clear();
         }
@@ -132,12 +137,12 @@ final class AdmissionPolicy {
 
     synchronized void recordSample(LoadSample sample, List<LoadReport> peerReports) {
         double intervalSeconds = sample.intervalSeconds();
-        workRate.addSample(workSinceSample / intervalSeconds, intervalSeconds);
-        workSinceSample = 0;
+        workRate.finishInterval(intervalSeconds);
+        unthrottledWorkRate.finishInterval(intervalSeconds);
         utilization.addSample(sample.utilization(), intervalSeconds);
         memoryUtilization = sample.memoryUtilization();
         delay.addSample(sample.delaySeconds());
-        unsaturatedSeconds += utilization.getMean() < targets.utilization() ? intervalSeconds : 0;
+        running.advanceClock(intervalSeconds, utilization.getMean() >= targets.utilization());
 
         cluster = new ClusterLoad(createReport(), peerReports);
         rateController.recordLoad(intervalSeconds, cluster);
@@ -152,15 +157,20 @@ final class AdmissionPolicy {
                 (float) getPressure(Priority.NORMAL),
                 (float) getPressure(Priority.LOW),
                 (float) delay.getDelaySeconds(),
-                (float) workRate.getMean());
+                (float) workRate.getRate());
     }
 
     synchronized boolean isIdle() {
-        return runningQueryCount == 0;
+        return running.getCount() == 0;
     }
 
     synchronized double getRateLimit() {
         return rateController.getMeanRateLimit();
+    }
+
+    /** Returns the documents per second that are left for this node's very large queries. */
+    synchronized double getSpareRate() {
+        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - unthrottledWorkRate.getRate());
     }
 
     synchronized double getClusterDelaySeconds() {
@@ -170,14 +180,21 @@ final class AdmissionPolicy {
     /** Returns the used share of the scarcest limit. */
     private double getPressure(Priority priority) {
         double bucketSize = Math.max(MIN_BUCKET_SECONDS, SINGLE_NODE_BUCKET_SECONDS / Math.sqrt(cluster.getNodeCount()))
-                * Math.max(MIN_BUCKET_DOCUMENTS_PER_SECOND, rateController.getMeanRateLimit());
+                * getBurstRate();
         return Math.max(lacksResources(priority) ? 1 : 0, backlog.getBacklog(priority) / bucketSize);
+    }
+
+    private double getBurstRate() {
+        return Math.max(MIN_BUCKET_DOCUMENTS_PER_SECOND, getRateLimit());
     }
 
     /** Covers the costs that work does not predict. It is false while no query runs, whatever else loads the machine. */
     private boolean lacksResources(Priority priority) {
         double memoryLimit = priority == Priority.NORMAL ? MAX_MEMORY_UTILIZATION : MAX_LOW_PRIORITY_MEMORY_UTILIZATION;
-        return !isIdle() && (delay.getDelaySeconds() >= MAX_DELAY_SECONDS || memoryUtilization >= memoryLimit);
+        return !isIdle()
+                && (delay.getDelaySeconds() >= MAX_DELAY_SECONDS
+                        || memoryUtilization >= memoryLimit
+                        || running.isAccumulating(priority));
     }
 
     private QueryTemplate getTemplate(Submission submission) {

@@ -26,6 +26,10 @@ record ClusterLoad(LoadReport ownReport, List<LoadReport> peerReports) {
         return sum / getNodeCount();
     }
 
+    double findMaxDelaySeconds() {
+        return peerReports.stream().mapToDouble(LoadReport::delaySeconds).reduce(ownReport.delaySeconds(), Math::max);
+    }
+
     /**
      * Returns this node's part of the cluster's rate limit, as a multiple of an equal part. The nodes that have a backlog
      * of {@code priority} share the limit in proportion to their idle CPU, so that their buckets act as one.

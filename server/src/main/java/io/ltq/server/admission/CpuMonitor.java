@@ -15,30 +15,41 @@ final class CpuMonitor {
      */
     private static final double MAX_MACHINE_TO_PROCESS_RATIO = 2;
 
+    /** The JVM reports its compilers' elapsed time, which on a saturated machine can exceed all of its CPU time. */
+    private static final double MAX_COMPILATION_SHARE = 0.4;
+
     private final MachineCpu machineCpu = new MachineCpu(Path.of("/proc/stat"));
     private final OperatingSystemMXBean operatingSystem =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     private final int coreCount;
+    private final MovingAverage compilationShare = new MovingAverage(1, 0);
     private long lastCpuNanos;
+    private long lastCompilationNanos;
 
     CpuMonitor(int coreCount) {
         this.coreCount = coreCount;
-        lastCpuNanos = readCpuNanos();
+        lastCpuNanos = operatingSystem.getProcessCpuTime();
+        lastCompilationNanos = readCompilationNanos();
     }
 
     /** Returns the utilization since the previous call, which was {@code intervalSeconds} ago. */
     double sampleUtilization(double intervalSeconds) {
-        long cpuNanos = readCpuNanos();
-        double processShare = (double) (cpuNanos - lastCpuNanos) / 1e9 / intervalSeconds / coreCount;
+        double availableNanos = 1e9 * intervalSeconds * coreCount;
+        long cpuNanos = operatingSystem.getProcessCpuTime();
+        long compilationNanos = readCompilationNanos();
+        double processShare = (double) (cpuNanos - lastCpuNanos) / availableNanos;
+        compilationShare.addSample(
+                (double) (compilationNanos - lastCompilationNanos) / availableNanos, intervalSeconds);
         lastCpuNanos = cpuNanos;
+        lastCompilationNanos = compilationNanos;
         double machineShare = Math.min(machineCpu.sampleUtilization(), MAX_MACHINE_TO_PROCESS_RATIO * processShare);
-        return Math.max(processShare, machineShare);
+        // JIT compilation saturates a cold JVM, but is no cost of its queries.
+        return Math.max(processShare, machineShare)
+                - Math.min(compilationShare.getMean(), MAX_COMPILATION_SHARE * processShare);
     }
 
-    /** Excludes JIT compilation, which saturates a cold JVM but is no cost of its queries. */
-    private long readCpuNanos() {
-        long compilationMillis = compiler == null ? 0 : compiler.getTotalCompilationTime();
-        return operatingSystem.getProcessCpuTime() - TimeUnit.MILLISECONDS.toNanos(compilationMillis);
+    private long readCompilationNanos() {
+        return compiler == null ? 0 : TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
     }
 }

@@ -4,6 +4,9 @@ package io.ltq.server.admission;
 enum Priority {
     /** Competes only with other work of this priority. */
     NORMAL,
-    /** A very large query, or one of a user who has just caused much work. It gets the remaining capacity. */
+    /**
+     * Gets the remaining capacity: a very large query, one of a user who has just caused much work, or one in a burst
+     * of a new template.
+     */
     LOW
 }

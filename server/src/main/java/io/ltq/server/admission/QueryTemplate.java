@@ -68,6 +68,11 @@ final class QueryTemplate {
         return sizeObserved ? 0 : runningQueryCount;
     }
 
+    /** Returns whether an instance is running and none has ended, so that further ones may cost anything. */
+    boolean isUnmeasuredBurst() {
+        return endedQueryCount == 0 && runningQueryCount > 0;
+    }
+
     void recordStartedQuery() {
         runningQueryCount++;
     }

@@ -15,8 +15,8 @@ record QueryUsage(int fetchedCount, int pendingCount, int skippedCount, long cpu
     /** The fixed cost of compiling, logging and streaming a query. */
     static final int OVERHEAD_WORK = 20;
 
-    /** A skipped URL is not fetched, but it is interned, joined and listed in the manifest. */
-    private static final double WORK_PER_SKIPPED_URL = 0.125;
+    /** Even a URL that is never fetched is interned, joined and listed in the manifest. */
+    static final double WORK_PER_URL = 0.125;
 
     /** A query's CPU time beyond this per document is computation. Traversal stays below it even on a cold JVM. */
     private static final double MAX_TRAVERSAL_NANOS_PER_DOCUMENT = 1e6;
@@ -41,8 +41,7 @@ record QueryUsage(int fetchedCount, int pendingCount, int skippedCount, long cpu
     double getComputation() {
         double traversalNanos = MAX_TRAVERSAL_NANOS_PER_DOCUMENT * (OVERHEAD_WORK + getKnownCount());
         return Math.max(
-                WORK_PER_SKIPPED_URL * skippedCount,
-                ((double) cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT);
+                WORK_PER_URL * skippedCount, ((double) cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT);
     }
 
     double getCompletedWork() {

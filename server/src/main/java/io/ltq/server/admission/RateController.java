@@ -18,6 +18,9 @@ final class RateController {
     /** Delay at a lower utilization has a cause that refusing queries does not remove, such as another process. */
     private static final double MIN_DELAYING_UTILIZATION = 0.15;
 
+    /** Every query waits for the slowest owner, whose queue hardly shows in the mean of a large cluster. */
+    private static final double MAX_NODE_DELAY_SECONDS = 0.15;
+
     private final AdmissionTargets targets;
     private final double minRateLimit;
     private final MovingAverage workRate;
@@ -33,13 +36,15 @@ final class RateController {
     void recordLoad(double intervalSeconds, ClusterLoad load) {
         double utilization = load.computeMean(LoadReport::utilization);
         double currentWorkRate = load.computeMean(LoadReport::workRate);
+        double delayRatio = Math.max(
+                load.computeMean(LoadReport::delaySeconds) / targets.getDelaySeconds(),
+                load.findMaxDelaySeconds() / MAX_NODE_DELAY_SECONDS);
         // A nearly idle node spends its CPU on fixed overhead, which says nothing about the cost of a document.
         double weight = Math.min(
                 Math.min(1, currentWorkRate / minRateLimit),
                 Math.max(utilization * utilization, currentWorkRate / getMeanRateLimit()));
         workRate.addSample(currentWorkRate, weight * intervalSeconds);
-        loadFactor.addSample(
-                computeLoadFactor(utilization, load.computeMean(LoadReport::delaySeconds)), weight * intervalSeconds);
+        loadFactor.addSample(computeLoadFactor(utilization, delayRatio), weight * intervalSeconds);
     }
 
     /** Returns the cluster's limit divided by the number of nodes. */
@@ -51,8 +56,8 @@ final class RateController {
      * Returns {@code utilization} over the utilization at which the first target is reached. For the delay target, that
      * is extrapolated along the queueing curve, on which delay is proportional to u / (1 - u).
      */
-    private double computeLoadFactor(double utilization, double delaySeconds) {
-        double delayFactor = 1 + ClusterLoad.getIdleShare(utilization) * (delaySeconds / targets.getDelaySeconds() - 1);
+    private double computeLoadFactor(double utilization, double delayRatio) {
+        double delayFactor = 1 + ClusterLoad.getIdleShare(utilization) * (delayRatio - 1);
         return Math.max(
                 utilization / targets.utilization(), Math.min(delayFactor, utilization / MIN_DELAYING_UTILIZATION));
     }

@@ -7,8 +7,8 @@ import io.ltq.api.QueryRequest;
  *
  * @param user the unit of fairness
  */
-public record Submission(String user, int templateHash, int maxDocuments) {
+public record Submission(String user, int templateHash, int maxDocuments, int timeoutMs) {
     public static Submission of(String user, QueryRequest request) {
-        return new Submission(user, QueryTemplate.computeHash(request), request.maxDocuments());
+        return new Submission(user, QueryTemplate.computeHash(request), request.maxDocuments(), request.timeoutMs());
     }
 }

@@ -7,13 +7,13 @@ import java.util.Map;
  * The admitted work, in documents, that exceeds what the rate limit has allowed so far: a leaky bucket for all work, one
  * for work of normal priority, and one per user.
  *
- * <p>Invariant: no user, whatever the number or size of its queries, adds much more than {@link #USER_BUCKET_DOCUMENTS}
+ * <p>Invariant: no user, whatever the number or size of its queries, adds much more than {@link #MAX_NORMAL_WORK}
  * at once, or {@link #USER_RATE_SHARE} of the rate limit over time, to the backlog that other users' queries are
  * tested against. Not thread-safe.
  */
 final class WorkBacklog {
     /** Half the default {@code maxDocuments}: above the largest homepage, and below a query through a hub. */
-    private static final double USER_BUCKET_DOCUMENTS = 25_000;
+    static final int MAX_NORMAL_WORK = 25_000;
 
     private static final double USER_RATE_SHARE = 0.05;
 
@@ -22,9 +22,7 @@ final class WorkBacklog {
     private double totalBacklog;
 
     Priority getPriority(String user, double expectedWork) {
-        return userBacklogs.getOrDefault(user, 0.0) + expectedWork <= USER_BUCKET_DOCUMENTS
-                ? Priority.NORMAL
-                : Priority.LOW;
+        return userBacklogs.getOrDefault(user, 0.0) + expectedWork <= MAX_NORMAL_WORK ? Priority.NORMAL : Priority.LOW;
     }
 
     /** Returns the backlog that a new query of {@code priority} competes with. */
@@ -37,7 +35,7 @@ final class WorkBacklog {
         totalBacklog = Math.max(0, totalBacklog + newWork - oldWork);
         if (priority == Priority.NORMAL) {
             normalBacklog = Math.max(0, normalBacklog + getNormalWork(newWork) - getNormalWork(oldWork));
-            double userIncrease = Math.min(newWork, USER_BUCKET_DOCUMENTS) - Math.min(oldWork, USER_BUCKET_DOCUMENTS);
+            double userIncrease = Math.min(newWork, MAX_NORMAL_WORK) - Math.min(oldWork, MAX_NORMAL_WORK);
             userBacklogs.put(user, Math.max(0, userBacklogs.getOrDefault(user, 0.0) + userIncrease));
         }
     }
@@ -59,6 +57,6 @@ final class WorkBacklog {
 
     /** A query that turns out to be very large loses its priority, so its work is repaid from the remaining capacity. */
     private static double getNormalWork(double work) {
-        return work <= USER_BUCKET_DOCUMENTS ? work : 0;
+        return work <= MAX_NORMAL_WORK ? work : 0;
     }
 }

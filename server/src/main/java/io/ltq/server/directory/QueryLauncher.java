@@ -65,6 +65,11 @@ public final class QueryLauncher {
                         "the query was interrupted and credentials are never stored; POST its podCredential to this URL to resume it");
             }
             validateCredential(resume.podCredential());
+            if (!admission.hasRoomForTakeover()) {
+                throw new LtqException(
+                        ErrorCode.UNAVAILABLE,
+                        "the takeover must wait for this node's earlier queries; retry on any node");
+            }
             continuation = log ->
                     engine.resumeQuery(log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
         } else {

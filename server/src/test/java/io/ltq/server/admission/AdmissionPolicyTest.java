@@ -4,21 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.QueryRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionPolicyTest {
     private final AdmissionPolicy policy = new AdmissionPolicy(2, AdmissionTargets.DEFAULT);
 
     @Test
     void acceptsAThousandSmallQueriesASecondWhileAColdJvmSaturatesTwoCores() {
-        Queue<AdmissionPolicy.Ticket> running = new ArrayDeque<>();
+        Queue<Ticket> running = new ArrayDeque<>();
         for (int millis = 0; millis < 30_000; millis++) {
-            AdmissionPolicy.Ticket ticket = tryAdmitQuery("anonymous");
+            Ticket ticket = tryAdmitQuery("anonymous");
             assertThat(ticket).as("ticket at %d ms", millis).isNotNull();
             running.add(ticket);
             if (running.size() > 250) {
@@ -37,7 +39,7 @@ class AdmissionPolicyTest {
         IntStream.range(0, 9)
                 .forEach(
                         index -> policy.recordSample(new LoadSample(0.1, 1, lagSeconds, memoryUtilization), List.of()));
-        AdmissionPolicy.Ticket ticket = tryAdmitQuery("alice");
+        Ticket ticket = tryAdmitQuery("alice");
         assertThat(ticket).isNotNull();
         assertThat(tryAdmitQuery("bob")).isNull();
         policy.releaseTicket(ticket, false);
@@ -47,7 +49,7 @@ class AdmissionPolicyTest {
     @ParameterizedTest
     @CsvSource({"600,1,false", "3,25,true"})
     void defersABurstOfANewTemplateUntilItsSizeShows(int pendingCount, int sampleCount, boolean expectedAllAdmitted) {
-        List<AdmissionPolicy.Ticket> tickets = IntStream.range(0, 4)
+        List<Ticket> tickets = IntStream.range(0, 4)
                 .mapToObj(index -> tryAdmitQuery("first-" + index))
                 .toList();
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
@@ -62,15 +64,69 @@ class AdmissionPolicyTest {
     @ParameterizedTest
     @CsvSource({"1, 1000, 1000", "250, 10, 25"})
     void limitsABurstOfSmallQueriesByTheirCpuTime(long cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
-        AdmissionPolicy.Ticket ticket = policy.admitQuery(createSubmission("first"));
+        Ticket ticket = policy.admitQuery(createSubmission("first"));
         policy.recordUsage(ticket, new QueryUsage(8, 0, 0, cpuMillis * 1_000_000));
         policy.releaseTicket(ticket, false);
 
         long admittedCount = IntStream.range(0, 1000)
-                .filter(index -> policy.tryAdmitQuery(new Submission("later-" + index, 0, 8)) != null)
+                .filter(index -> policy.tryAdmitQuery(new Submission("later-" + index, 0, 8, 10_000)) != null)
                 .count();
 
         assertThat(admittedCount).isBetween(minAdmittedCount, maxAdmittedCount);
+    }
+
+    @Test
+    void acceptsAKnownTemplateAtEveryStageOfABurstOfHubQueries() {
+        runHomepage();
+        List<Ticket> hubQueries = IntStream.range(0, 50)
+                .mapToObj(index -> policy.admitQuery(new Submission("hub-" + index, 1, 50_000, 10_000)))
+                .toList();
+
+        for (int pendingCount : new int[] {600, 20_000, 50_000}) {
+            hubQueries.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, pendingCount, 0, 0)));
+
+            assertThat(policy.tryAdmitQuery(new Submission("later", 1, 50_000, 10_000)))
+                    .isNull();
+            assertThat(tryAdmitQuery("ordinary-" + pendingCount)).isNotNull();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAcceptingWhileQueriesDoNotEndAlthoughNoLoadIsMeasured(boolean isKnownTemplate) {
+        if (isKnownTemplate) {
+            policy.releaseTicket(tryAdmitQuery("first"), false);
+        }
+        List<Ticket> stalled = new ArrayList<>();
+        for (int step = 0; step < 1_200; step++) {
+            Ticket ticket = tryAdmitQuery("user-" + step);
+            if (ticket != null) {
+                policy.recordUsage(ticket, new QueryUsage(100, 1, 0, 0));
+                stalled.add(ticket);
+            }
+            policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of());
+        }
+
+        assertThat(stalled).hasSizeBetween(100, 150);
+        assertThat(policy.hasRoomForTakeover()).isEqualTo(!isKnownTemplate);
+        stalled.stream().skip(1).forEach(ticket -> policy.releaseTicket(ticket, false));
+        policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of());
+        assertThat(tryAdmitQuery("later")).isNotNull();
+    }
+
+    @Test
+    void boundsSimultaneousTakeoversAndPrefersThemToNewQueries() {
+        runHomepage();
+        List<Ticket> resumed = new ArrayList<>();
+
+        while (policy.hasRoomForTakeover() && resumed.size() < 100) {
+            resumed.add(policy.admitResumedQuery(createSubmission("user-" + resumed.size())));
+        }
+
+        assertThat(resumed).hasSizeBetween(15, 20);
+        policy.releaseTicket(resumed.get(0), true);
+        assertThat(policy.hasRoomForTakeover()).isTrue();
+        assertThat(tryAdmitQuery("later")).isNull();
     }
 
     @Test
@@ -90,12 +146,18 @@ class AdmissionPolicyTest {
                 .isNotEqualTo(hash);
     }
 
-    private AdmissionPolicy.Ticket tryAdmitQuery(String user) {
+    private void runHomepage() {
+        Ticket ticket = tryAdmitQuery("first");
+        policy.recordUsage(ticket, new QueryUsage(9_000, 0, 0, 0));
+        policy.releaseTicket(ticket, false);
+    }
+
+    private Ticket tryAdmitQuery(String user) {
         return policy.tryAdmitQuery(createSubmission(user));
     }
 
     private static Submission createSubmission(String user) {
-        return new Submission(user, 0, QueryRequest.DEFAULT_MAX_DOCUMENTS);
+        return new Submission(user, 0, QueryRequest.DEFAULT_MAX_DOCUMENTS, 10_000);
     }
 
     private static int computeHash(String query) {

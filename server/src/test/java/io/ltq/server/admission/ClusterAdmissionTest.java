@@ -2,6 +2,7 @@ package io.ltq.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,21 @@ class ClusterAdmissionTest {
         assertThat(nextSeconds.getAcceptedRate()).isBetween(0.8 * CAPACITY, 1.05 * CAPACITY);
         assertThat(firstSecond.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
         assertThat(nextSeconds.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+    }
+
+    @Test
+    void obeysASaturatedOwnerWhateverTheTargetsAre() {
+        SimulatedCluster cluster = new SimulatedCluster(
+                new AdmissionTargets(1, Duration.ofSeconds(1)),
+                IntStream.range(0, 60)
+                        .mapToDouble(index -> index < 59 ? 1 : 0.3)
+                        .toArray());
+        cluster.offerLoad(20, CAPACITY);
+
+        for (int second = 0; second < 40; second++) {
+            assertThat(cluster.offerLoad(1, CAPACITY).acceptedCount).isPositive();
+            assertThat(cluster.nodes.get(59).delaySeconds).isLessThan(0.75);
+        }
     }
 
     @Test

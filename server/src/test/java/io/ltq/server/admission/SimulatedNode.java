@@ -48,7 +48,7 @@ final class SimulatedNode {
     }
 
     boolean submitQuery(SimulatedClient client, Submission submission, int documentCount) {
-        AdmissionPolicy.Ticket ticket = policy.isAwaitingEstimate(submission) ? null : policy.tryAdmitQuery(submission);
+        Ticket ticket = policy.isAwaitingEstimate(submission) ? null : policy.tryAdmitQuery(submission);
         acceptedCount += ticket != null ? 1 : 0;
         return ticket != null && queries.add(new SimulatedQuery(client, ticket, documentCount));
     }
@@ -56,9 +56,13 @@ final class SimulatedNode {
     /** Advances this node's queries by one step, and returns the number of documents that they fetch. */
     double advanceQueries(double meanOwnerDelaySeconds) {
         double slowdown = 1 + WAITS_PER_SECOND * (delaySeconds + meanOwnerDelaySeconds);
+        double throttledSlowdown = Math.max(
+                slowdown,
+                queries.stream().mapToDouble(SimulatedQuery::getThrottledDemand).sum() / policy.getSpareRate());
         double documentCount = 0;
         for (SimulatedQuery query : queries) {
-            documentCount += query.advanceClock(STEP_SECONDS, slowdown);
+            documentCount +=
+                    query.advanceClock(STEP_SECONDS, query.getThrottledDemand() > 0 ? throttledSlowdown : slowdown);
             policy.recordUsage(query.ticket, query.getUsage());
             if (query.hasEnded()) {
                 policy.releaseTicket(query.ticket, false);

@@ -12,12 +12,12 @@ final class SimulatedQuery {
     private static final double END_SECONDS = 5.5;
 
     final SimulatedClient client;
-    final AdmissionPolicy.Ticket ticket;
+    final Ticket ticket;
     private final int documentCount;
     private double scheduleSeconds;
     private double ageSeconds;
 
-    SimulatedQuery(SimulatedClient client, AdmissionPolicy.Ticket ticket, int documentCount) {
+    SimulatedQuery(SimulatedClient client, Ticket ticket, int documentCount) {
         this.client = client;
         this.ticket = ticket;
         this.documentCount = documentCount;
@@ -33,6 +33,14 @@ final class SimulatedQuery {
         scheduleSeconds += seconds / slowdown;
         ageSeconds += seconds;
         return getFetchedCount() - previousCount;
+    }
+
+    /** Returns the documents per second that this query would fetch now without the throttle; 0 if it is exempt. */
+    double getThrottledDemand() {
+        boolean isFetching = scheduleSeconds >= FIRST_RESPONSE_SECONDS && scheduleSeconds < LAST_RESPONSE_SECONDS;
+        return isFetching && documentCount > WorkBacklog.MAX_NORMAL_WORK
+                ? documentCount / (LAST_RESPONSE_SECONDS - FIRST_RESPONSE_SECONDS)
+                : 0;
     }
 
     QueryUsage getUsage() {

@@ -93,6 +93,11 @@ public final class DocumentLoader {
         session.requestDocument(requestId, decodeUrl(documentIndex), priority);
     }
 
+    /** See {@link FetchSession#reserveSlice}. */
+    public long reserveSlice(int knownUrlCount) {
+        return session.reserveSlice(knownUrlCount);
+    }
+
     public void flushRequests() {
         session.flushRequests();
     }

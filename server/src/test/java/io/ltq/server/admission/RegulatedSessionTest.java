@@ -1,0 +1,87 @@
+package io.ltq.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchSession;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RegulatedSessionTest {
+    private static final int BATCH_SIZE = 1_000;
+    private static final int HOMEPAGE_URL_COUNT = 20_000;
+    private static final int HUB_URL_COUNT = 200_000;
+
+    private final WorkThrottle throttle = new WorkThrottle(10_000, 0);
+    private final OverloadClock overloadClock = new OverloadClock();
+    private long nowNanos;
+    private int sentCount;
+
+    @Test
+    void extendsTheDeadlineByTheTimeLostSinceTheSessionOpenedHoweverLong() {
+        overloadClock.recordInterval(10, 0.04);
+        FetchSession session = openSession();
+
+        overloadClock.recordInterval(1_000, 0.04);
+
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).hasSeconds(500);
+    }
+
+    @Test
+    void sharesTheRateAmongLargeQueriesAndNeverDelaysAnOrdinaryOne() {
+        FetchSession[] hubSessions = {openSession(), openSession()};
+        FetchSession homepageSession = openSession();
+
+        for (int batch = 0; batch < 100; batch++) {
+            sendBatch(hubSessions[batch % 2], HUB_URL_COUNT);
+            sendBatch(homepageSession, HOMEPAGE_URL_COUNT);
+        }
+
+        assertThat(sentCount).isEqualTo(200 * BATCH_SIZE);
+        assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
+        assertThat(hubSessions[0].getFaultDelayNanos() + hubSessions[1].getFaultDelayNanos())
+                .isEqualTo(nowNanos);
+        assertThat(homepageSession.getFaultDelayNanos()).isZero();
+    }
+
+    @Test
+    void throttlesTheDiscoveryOfLinksThatAreNeverRequested() {
+        FetchSession session = openSession();
+
+        for (int urlCount = 0; urlCount < 825_000; urlCount += BATCH_SIZE) {
+            nowNanos += session.reserveSlice(urlCount);
+        }
+
+        assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
+    }
+
+    private void sendBatch(FetchSession session, int knownUrlCount) {
+        nowNanos += session.reserveSlice(knownUrlCount);
+        assertThat(session.reserveSlice(knownUrlCount)).isZero();
+        for (int requestId = 0; requestId < BATCH_SIZE; requestId++) {
+            session.requestDocument(requestId, "https://pod.example/", FetchPriority.NORMAL);
+        }
+    }
+
+    private FetchSession openSession() {
+        FetchSession countingSession = new FetchSession() {
+            @Override
+            public void requestDocument(int requestId, String url, FetchPriority priority) {
+                sentCount++;
+            }
+
+            @Override
+            public void flushRequests() {}
+
+            @Override
+            public long getFaultDelayNanos() {
+                return 0;
+            }
+
+            @Override
+            public void close() {}
+        };
+        return new RegulatedSession(countingSession, throttle, overloadClock, () -> nowNanos);
+    }
+}
