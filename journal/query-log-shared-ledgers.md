@@ -29,6 +29,17 @@ of a race has written one unused copy.
 
 One dependency remains: a claim must outlive the query's first ledger, or the id would resolve to the superseded log again.
 
+## Too many claims to list
+
+Every node used to list all claims once a second, to find the expired ones. In an overloaded run of 60 nodes, with 25,000 open
+queries and hundreds of removals, that listing began to fail on all nodes within 7 s, and their coordinator connections kept
+breaking until the end. The names of about 20,000 claims exceed ZooKeeper's limit of 1 MiB per reply, and the client then closes
+the connection. No claim could be deleted any more, so the state was permanent. The run's claims were not counted, but
+`RetentionTest` reproduces the failure.
+
+Claims are now found through an index by first ledger, which costs one more write per query that is taken over. They keep their
+paths, because nodes of version 0.1.0 must compete for the same node during an upgrade. The few claims from before it are never deleted.
+
 ## Fencing as rarely as possible
 
 - An id carries a MAC under a key in the ledger's metadata, so an invented id cannot cause a fence.

@@ -7,8 +7,8 @@ import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import org.apache.zookeeper.CreateMode;
 
@@ -18,6 +18,12 @@ import org.apache.zookeeper.CreateMode;
  */
 final class ClaimStore {
     private static final String ROOT = "/claims";
+
+    /**
+     * Lists the claims under the first ledger of their query. {@link #ROOT} itself must never be listed: 20,000 names
+     * exceed ZooKeeper's limit of 1 MiB per reply, which closes the connection. A ledger has fewer queries than that.
+     */
+    private static final String INDEX_ROOT = "/claims-by-ledger";
 
     /** The ZooKeeper version of a stored claim is always {@code writer.generation() - 1}. */
     record Claim(LogLocation location, LogWriter writer) {}
@@ -47,9 +53,11 @@ final class ClaimStore {
     boolean storeClaim(QueryId id, Claim claim) {
         int generation = claim.writer().generation();
         byte[] data = MetadataJson.encodeValue(claim);
-        return generation == 1
-                ? store.createNode(getPath(id), data, CreateMode.PERSISTENT)
-                : store.updateNode(getPath(id), data, generation - 2);
+        if (generation > 1) {
+            return store.updateNode(getPath(id), data, generation - 2);
+        }
+        store.createNode(getIndexPath(id.location().ledgerId()) + "/" + id.text(), new byte[0], CreateMode.PERSISTENT);
+        return store.createNode(getPath(id), data, CreateMode.PERSISTENT);
     }
 
     /**
@@ -57,25 +65,43 @@ final class ClaimStore {
      * resolve to the superseded log in it if the claim were missing.
      */
     void deleteExpiredClaims(LongPredicate isAssignedLedger) {
-        Set<Long> ledgerIds = catalog.listLedgerIds();
-        for (String name : store.listChildren(ROOT)) {
-            QueryId id = QueryId.parseId(name);
-            long firstLedgerId = id.location().ledgerId();
-            if (!ledgerIds.contains(firstLedgerId) && isAssignedLedger.test(firstLedgerId)) {
-                readClaim(id)
-                        .filter(claim -> isDeleted(claim.location()) && isDeleted(id.location()))
-                        .ifPresent(claim ->
-                                store.deleteNode(getPath(id), claim.writer().generation() - 1));
+        List<Long> indexedIds = store.listChildren(INDEX_ROOT).stream()
+                .map(Long::valueOf)
+                .filter(isAssignedLedger::test)
+                .toList();
+        for (long ledgerId : indexedIds) {
+            if (catalog.findLedgerAfterSync(ledgerId).isEmpty() && isDeleted(ledgerId)) {
+                deleteClaimsOfLedger(ledgerId);
             }
         }
     }
 
-    private boolean isDeleted(LogLocation location) {
-        return catalog.findLedger(location.ledgerId()).isEmpty();
+    private void deleteClaimsOfLedger(long firstLedgerId) {
+        String indexPath = getIndexPath(firstLedgerId);
+        for (String name : store.listChildren(indexPath)) {
+            QueryId id = QueryId.parseId(name);
+            Optional<Claim> claim = readClaim(id);
+            if (claim.isPresent() && !isDeleted(claim.get().location().ledgerId())) {
+                // The remaining claims wait too, so that a call reads only one claim in vain.
+                return;
+            }
+            claim.ifPresent(
+                    stored -> store.deleteNode(getPath(id), stored.writer().generation() - 1));
+            store.deleteNode(indexPath + "/" + name, 0);
+        }
+        store.deleteNode(indexPath, 0);
+    }
+
+    private boolean isDeleted(long ledgerId) {
+        return catalog.findLedger(ledgerId).isEmpty();
     }
 
     private Optional<Claim> readClaim(QueryId id) {
         return store.readNode(getPath(id)).map(node -> MetadataJson.decodeValue(node.data(), Claim.class));
+    }
+
+    private static String getIndexPath(long firstLedgerId) {
+        return INDEX_ROOT + "/" + firstLedgerId;
     }
 
     private static String getPath(QueryId id) {

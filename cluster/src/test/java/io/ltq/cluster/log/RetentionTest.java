@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.CreateMode;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -54,6 +55,25 @@ class RetentionTest extends LogClusterTestBase {
                 Duration.ofHours(1),
                 () -> cluster.getMetadata().listChildren("/claims").isEmpty());
         assertFailure(cluster.getNode("a").readRecords(longRunning.queryId()), ErrorCode.QUERY_NOT_FOUND);
+    }
+
+    @Test
+    void deletesClaimsThatAreTooManyForOneReply() {
+        // Like the names of 20,000 claims, these exceed ZooKeeper's limit of 1 MiB per reply.
+        for (int index = 0; index < 20; index++) {
+            cluster.getMetadata()
+                    .createNode("/claims/" + index + "x".repeat(60_000), new byte[0], CreateMode.PERSISTENT);
+        }
+        WritableLog abandoned = cluster.writeLog("a", RECORDS.subList(0, 1));
+        abandoned.log().close();
+        cluster.claimLog("a", abandoned.queryId()).log().close();
+        String claimPath = "/claims/" + abandoned.queryId();
+        assertThat(cluster.getMetadata().readNode(claimPath)).isPresent();
+
+        cluster.advanceClockUntil(
+                Duration.ofHours(1),
+                () -> cluster.getMetadata().readNode(claimPath).isEmpty());
+        waitUntil(() -> cluster.getMetadata().listChildren("/claims-by-ledger").isEmpty());
     }
 
     @Test
