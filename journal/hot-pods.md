@@ -30,11 +30,20 @@ documents, over three seeds. The unpaced variant is `FairQueue.isNextPaced` retu
 The gain is smaller than expected for jittery pods, because the jitter spreads the permits by itself. Pacing leaves 8% of
 the permits unused there. First requests are never paced, so an ordinary visit still goes out at once.
 
+Taking turns made a query wait for the document whose turn came last. A pod's paced requests now go out together, at a
+proportionally longer interval. In `WorkloadModel`, at 120 queries/s for the celebrity's six documents, two of them uncacheable, the
+end's ratio to the floor (median / p99) went from 1.28 / 1.67 to 1.23 / 1.80. With `--direct-origin`, whose interval is also shorter, it went
+from 1.27 / 1.48 to 1.09 / 1.58. The tail is worse, probably because a refresh now and then takes a permit from a round. Two
+documents can be fetched every 200 ms at best, against a floor of 392 ms, so the p99 cannot fall much below 1.3.
+
 ## Shedding
 A fixed queue length was rejected on paper: 15 users who each want 4 documents are all served within their deadline, and
 any bound short enough to help a private celebrity's readers would cost those users coverage. Instead the queue is walked
 in service order four times a second, and a waiter is skipped if its turn would come after its deadline. That alone would
 keep the queue a whole deadline deep, so after a second of shedding the horizon is halved.
+
+The first 30 requests of a queue are never shed. A node throttled to a sixth of a core saw slow responses everywhere, took
+ordinary pods for saturated ones, and cost each query 113 documents.
 
 `SharingTest` holds both cases: the collision loses nothing, and at 125 queries/s through a private celebrity more than
 7 requests/s are used, no user is served twice, skipped documents wait under 300 ms on average, and everyone still gets
@@ -42,6 +51,9 @@ the public profile.
 
 ## Cache admission
 Most documents are read once, and a cached body is copied by every young collection until it is promoted. Above 3,000
-documents/s per event loop, a small response is stored only if it is anonymous and its URL was answered within its lifetime, as
+documents/s per event loop, a small response is stored only if it is anonymous and its URL was answered within twice its lifetime, as
 recorded in a table of hashes. Below that rate all are stored, so a small deployment caches from the first read. The
 gain of this rule alone has not been measured.
+
+The window was first one lifetime. A popular document is fetched again just after that, so every second response was not stored.
+Two lifetimes took the model from 6,895 to 6,799 requests per homepage at 40 queries/s, and six only to 6,775.
