@@ -41,7 +41,7 @@ public record FetchConfig(
             Math.min(512L * MIB, Runtime.getRuntime().maxMemory() / 16),
             32 * MIB,
             computeDefaultMaxConnections(),
-            Duration.ofMillis(10),
+            Duration.ofMillis(20),
             Duration.ZERO,
             List.of());
 

@@ -98,7 +98,7 @@ public final class FetchOptions {
     @Option(
             names = "--pod-flush-interval-ms",
             paramLabel = "MS",
-            description = "Longest time for which requests are collected under load. Default: 10.")
+            description = "Longest time for which requests are collected under load. Default: 20.")
     private @Nullable Integer flushIntervalMs;
 
     @Option(

@@ -13,15 +13,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Pulls a response body from a {@link Source} as fast as the client reads it, one chunk per event loop task, so that
  * neither a large body nor a slow client holds memory or the loop. Confined to the call's event loop, except for
- * {@link #requestWrite} and {@link #requestBatchedWrite}.
+ * {@link #requestWrite}.
  */
 public final class ResponsePump {
     static final int CHUNK_BYTES = 32 << 10;
 
     /** A client that reads nothing for this long is disconnected, because its response keeps a query in memory. */
     static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
-
-    private static final long BATCH_DELAY_MILLIS = 50;
 
     /** What a {@link Source} has left after a call. */
     public enum Availability {
@@ -41,7 +39,7 @@ public final class ResponsePump {
     private final Source source;
     private final Promise<Void> completion = Promise.promise();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
-    private final AtomicBoolean batchScheduled = new AtomicBoolean();
+
     private boolean awaitingDrain;
 
     public ResponsePump(ApiCall call, Source source) {
@@ -68,17 +66,6 @@ public final class ResponsePump {
                     completion.tryFail(exception);
                 }
             });
-        }
-    }
-
-    /** Like {@link #requestWrite}, but waits briefly for more, since a packet costs far more CPU than its bytes. */
-    public void requestBatchedWrite() {
-        if (batchScheduled.compareAndSet(false, true)) {
-            call.getContext()
-                    .runOnContext(unused -> call.getContext().owner().setTimer(BATCH_DELAY_MILLIS, timerId -> {
-                        batchScheduled.set(false);
-                        requestWrite();
-                    }));
         }
     }
 

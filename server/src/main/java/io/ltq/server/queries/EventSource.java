@@ -21,9 +21,6 @@ final class EventSource implements ResponsePump.Source {
     private final EventCursor cursor;
     private final boolean serverSentEvents;
 
-    /** The first result and the end are written at once, and the rows between them in batches. */
-    private volatile boolean resultSent;
-
     private EventSource(EventCursor cursor, boolean serverSentEvents) {
         this.cursor = cursor;
         this.serverSentEvents = serverSentEvents;
@@ -36,13 +33,7 @@ final class EventSource implements ResponsePump.Source {
         EventCursor cursor = new EventCursor(query, offset);
         EventSource source = new EventSource(cursor, serverSentEvents);
         ResponsePump pump = new ResponsePump(call, source);
-        Runnable listener = () -> {
-            if (source.resultSent && query.getTerminalEvent() == null) {
-                pump.requestBatchedWrite();
-            } else {
-                pump.requestWrite();
-            }
-        };
+        Runnable listener = pump::requestWrite;
         query.addListener(listener);
         Vertx vertx = call.getContext().owner();
         long timerId = vertx.setPeriodic(HEARTBEAT_INTERVAL_MILLIS, unused -> {
@@ -63,9 +54,6 @@ final class EventSource implements ResponsePump.Source {
         QueryEvent event = cursor.pollEvent();
         if (event == null) {
             return cursor.isExhausted() ? ResponsePump.Availability.ENDED : ResponsePump.Availability.NONE_AVAILABLE;
-        }
-        if (event instanceof QueryEvent.Row || event instanceof QueryEvent.Preview) {
-            resultSent = true;
         }
         appendEvent(chunk, event);
         return ResponsePump.Availability.MORE_AVAILABLE;
