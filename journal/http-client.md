@@ -72,3 +72,26 @@ charged per wake-up rather than per packet. Changes:
 
 Together, at 120,000/s with a 10 ms interval on both sides: 13.8-14.2 µs before, 11.5-13.3 µs after. They were not
 measured singly, and the benchmark has no cacheable responses, so it does not show the change of admission.
+
+## Packets and bytes
+On the virtual machines a user-space tunnel charges for packets and bytes. So the benchmark ran through a TUN relay, on two event
+loops, with slow, stalled and resetting pods. Versions ran side by side while the other cores were busy. CPU is that of the event
+loops per document, and differs by up to 7 µs between runs over HTTP/1.1.
+
+| Change | Effect | CPU, µs |
+| --- | --- | --- |
+| HTTP/1.1, 14,000 documents/s: `TCP_QUICKACK` off, so that the next request acknowledges a response | 20,100 packets/s sent, then 16,500 | 42.6, then 43.4 (one pair) |
+| Also: writes on the tick, intrusive lists of idle connections, no exception per close | 0.5-2 ms later | 38.6-45.2 before all, 39.5-42.4 after |
+| HTTP/2, 44,000 documents/s: deferred requests in reverse order, and no routing decision where it cannot differ | 492-497 bytes sent per document, then 390-392 | 12.4-12.9, then 11.9-13.0 |
+
+No CPU gain is established. The first row also delayed the handshake's last acknowledgement, about 900 packets/s. That part was
+removed: it let more half-open connections past a full accept queue, and Python's server then took twice as long and lost requests.
+
+A 4 KB HPACK table holds about six tokens, and each write has one request per pod, so a batch sent most tokens once per write.
+Reversing the order begins each write with the tokens that are still indexed.
+
+**Where HTTP/1.1 spends its time.** Replacing connections is 30%, about 200 µs each, because 6% of the requests meet a failing pod and
+HTTP/1.1 cannot cancel a request otherwise. System calls are about 45% in all. Replacing Netty's channels and decoder with bare sockets
+was estimated to save under a quarter, and would need a second path for TLS. It was not built.
+
+**DPoP.** The native ES256 signature is 87% of a proof's cost, the random `jti` 4% and JSON 3%. Nothing was changed.

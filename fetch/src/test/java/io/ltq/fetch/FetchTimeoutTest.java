@@ -10,6 +10,9 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpContent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A timeout is the pod's: delays of the network path do not count. */
@@ -74,6 +78,26 @@ class FetchTimeoutTest extends LoopbackFixture {
         fetchTimeoutMs = 1200;
 
         assertTimesOut(startServer(protocol, call -> {}).getOrigin() + "/a/doc");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40000, true", "10, false"})
+    void extendsTimeoutOnlyForSubstantialProgress(int chunkBytes, boolean expectsDocument) {
+        int chunkCount = 20;
+        fetchTimeoutMs = 1000;
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            call.context().writeAndFlush(Call.createHead(200, expectsDocument ? chunkCount * chunkBytes : 10_000));
+            for (int index = 0; index < chunkCount; index++) {
+                HttpContent chunk = new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[chunkBytes]));
+                runAfter(call, 80L * index, () -> call.context().writeAndFlush(chunk));
+            }
+        });
+
+        if (expectsDocument) {
+            assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isInstanceOf(Fetched.class);
+        } else {
+            assertTimesOut(server.getOrigin() + "/a/doc");
+        }
     }
 
     @Test

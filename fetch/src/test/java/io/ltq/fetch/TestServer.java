@@ -79,7 +79,7 @@ final class TestServer implements AutoCloseable {
             return context.channel() instanceof Http2StreamChannel stream ? stream.parent() : context.channel();
         }
 
-        private static HttpResponse createHead(int status, int contentLength, String... fields) {
+        static HttpResponse createHead(int status, int contentLength, String... fields) {
             HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
             head.headers().set("content-type", "text/turtle").setInt("content-length", contentLength);
             for (int index = 0; index < fields.length; index += 2) {

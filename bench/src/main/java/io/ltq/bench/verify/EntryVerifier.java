@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class EntryVerifier implements DocumentSource {
     /** How long the engine may skip a pod that it saw failing. */
     private static final int POD_UNAVAILABLE_MILLIS = 5_000;
+    /** The most network delay that the engine excludes from a fetch timeout. */
+    private static final int MAX_TRANSIT_MILLIS = 15_000;
 
     private static final Pattern MAX_AGE = Pattern.compile("max-age=(\\d+)");
 
@@ -90,8 +92,10 @@ final class EntryVerifier implements DocumentSource {
     /** Returns when the request behind a {@code read} entry can have reached its pod. */
     TimeRange getArrivalRange(ManifestEntry entry) {
         long fetchedAt = parseFetchedAt(entry);
-        return new TimeRange(fetchedAt, fetchedAt + request.fetchTimeoutMs())
-                .extendBy(clockSkewMillis, clockSkewMillis);
+        long latestMillis = Math.min(
+                fetchedAt + request.fetchTimeoutMs() + MAX_TRANSIT_MILLIS,
+                queryRange.endEpochMillis() - clockSkewMillis);
+        return new TimeRange(fetchedAt, Math.max(fetchedAt, latestMillis)).extendBy(clockSkewMillis, clockSkewMillis);
     }
 
     private boolean isOutcomePossible(ManifestEntry entry, int entryCount) {

@@ -26,10 +26,9 @@ import org.slf4j.LoggerFactory;
 abstract class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    private static final int MIN_RETRANSMISSION_DELAY_MS = 200;
     /** Linux counts it from the first retransmission, and then drops the connection even while this process is paused. */
-    private static final int TCP_USER_TIMEOUT_MS =
-            (int) NANOSECONDS.toMillis(SendAuthority.RETRANSMISSION_BOUND_NANOS) - MIN_RETRANSMISSION_DELAY_MS;
+    private static final int TCP_USER_TIMEOUT_MS = (int) NANOSECONDS.toMillis(
+            SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpLiveness.MIN_RETRANSMISSION_TIMEOUT_NANOS);
 
     final PodHttpClient client;
     final OriginPool pool;

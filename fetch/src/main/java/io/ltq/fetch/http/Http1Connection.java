@@ -31,9 +31,7 @@ final class Http1Connection extends Connection {
 
     private final byte[] commonHead;
     private @Nullable Transfer transfer;
-    /** When the current request or the probe that followed it was sent. */
-    private long lastSentNanos;
-
+    private long probeSentNanos;
     private boolean probing;
     private boolean reused;
     private boolean keepAlive;
@@ -67,7 +65,6 @@ final class Http1Connection extends Connection {
             Exchange.WriteDecision decision = exchange.beginWrite(candidate);
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
-                lastSentNanos = candidate.sentNanos;
                 pool.updateConnection(this, false, false);
                 delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
@@ -114,7 +111,7 @@ final class Http1Connection extends Connection {
 
     @Override
     long getSilenceNanos() {
-        return client.clock.getNanos() - Math.max(lastSentNanos, pool.roundTrips.getLastReceiptNanos());
+        return probing ? client.clock.getNanos() - Math.max(probeSentNanos, pool.roundTrips.getLastReceiptNanos()) : 0;
     }
 
     @Override
@@ -145,7 +142,7 @@ final class Http1Connection extends Connection {
     private void setProbing(boolean enabled) {
         if (probing != enabled && channel instanceof EpollSocketChannel socket) {
             probing = enabled;
-            lastSentNanos = client.clock.getNanos();
+            probeSentNanos = client.clock.getNanos();
             TcpLiveness.setProbing(socket, enabled);
         }
     }

@@ -9,6 +9,7 @@ import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Settings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -108,9 +109,13 @@ final class Http2Connection extends Connection {
         return verified;
     }
 
+    /** Excludes two round trips: a PING may wait one for the congestion window. */
     @Override
     long getSilenceNanos() {
-        return liveness.getSilenceNanos(client.clock.getNanos());
+        long silenceNanos = liveness.getSilenceNanos(client.clock.getNanos());
+        return silenceNanos > Transfer.TOLERATED_TRANSIT_NANOS && channel instanceof EpollSocketChannel socket
+                ? silenceNanos - 2 * TcpLiveness.getMaxRoundTripNanos(socket)
+                : silenceNanos;
     }
 
     /** Probes or resets the connection if a confirmation is overdue. Returns whether any request is unconfirmed. */

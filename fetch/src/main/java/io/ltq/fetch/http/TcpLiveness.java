@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +10,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 /** Linux's TCP acknowledgements and keepalive probes, which replace the PING that HTTP/1.1 lacks. */
 final class TcpLiveness {
     static final long UNACKNOWLEDGED = Long.MAX_VALUE;
+    static final long MIN_RETRANSMISSION_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
     /** The least value of TCP_KEEPIDLE. */
     private static final int MIN_IDLE_SECONDS = 1;
@@ -27,6 +29,13 @@ final class TcpLiveness {
     /** Returns whether the peer has sent a segment so recently that the kernel would not probe it. */
     static boolean hasRecentAcknowledgement(EpollSocketChannel socket) {
         return getAcknowledgementAgeNanos(socket) < SECONDS.toNanos(MIN_IDLE_SECONDS);
+    }
+
+    /** Returns TCP's upper estimate of the round-trip time, which also grows with each retransmission. */
+    static long getMaxRoundTripNanos(EpollSocketChannel socket) {
+        long timeoutNanos =
+                socket.isActive() ? MICROSECONDS.toNanos(socket.tcpInfo().rto()) : 0;
+        return Math.max(0, timeoutNanos - MIN_RETRANSMISSION_TIMEOUT_NANOS);
     }
 
     /** Makes the kernel probe the peer whenever it has no recent acknowledgement, the first time at once. */

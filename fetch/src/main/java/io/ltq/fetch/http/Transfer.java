@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class Transfer implements Exchange.Handle {
     /** The delay in each direction that may count toward a timeout, so that a busy connection needs no probe. */
     static final long TOLERATED_TRANSIT_NANOS = MILLISECONDS.toNanos(200);
-    /** The most by which a server can postpone a timeout by delaying its acknowledgements. */
+    /** The most by which a server can postpone a timeout by delaying its acknowledgements or a large body. */
     private static final long MAX_TRANSIT_NANOS = SECONDS.toNanos(15);
+
+    /**
+     * The timeout restarts after each this many bytes of a body. A large body takes many round trips, and a receiver cannot
+     * tell whether those or the pod are slow. A new TCP connection delivers this much in two.
+     */
+    private static final int PROGRESS_BYTES = 32 * 1024;
 
     private static final long UNCONFIRMED = -1;
 
@@ -38,6 +44,7 @@ final class Transfer implements Exchange.Handle {
     /** By when the server's host had received the request. */
     private long confirmedNanos = UNCONFIRMED;
 
+    private long lastProgressNanos;
     private boolean arrivalBounded;
     private boolean ended;
 
@@ -46,6 +53,7 @@ final class Transfer implements Exchange.Handle {
         this.connection = connection;
         this.streamId = streamId;
         sentNanos = connection.client.clock.getNanos();
+        lastProgressNanos = sentNanos;
     }
 
     boolean isConfirmed() {
@@ -98,6 +106,9 @@ final class Transfer implements Exchange.Handle {
 
     /** Receives {@code count} bytes at the reader index of {@code source}, which it does not advance. */
     void receiveContent(ByteBuf source, int count) {
+        if (receivedBytes % PROGRESS_BYTES + count >= PROGRESS_BYTES) {
+            lastProgressNanos = connection.client.clock.updateTime();
+        }
         receivedBytes += count;
         Failure failure = buffer == null ? null : buffer.appendBytes(source, count);
         if (failure != null) {
@@ -152,7 +163,7 @@ final class Transfer implements Exchange.Handle {
         }
         connection.updateConfirmation(this);
         if (isConfirmed()) {
-            long deadlineNanos = Math.max(sentNanos, confirmedNanos - TOLERATED_TRANSIT_NANOS) + timeoutNanos;
+            long deadlineNanos = Math.max(lastProgressNanos, confirmedNanos - TOLERATED_TRANSIT_NANOS) + timeoutNanos;
             if (nowNanos >= deadlineNanos && connection.verifyRoundTrip(deadlineNanos - TOLERATED_TRANSIT_NANOS)) {
                 return true;
             }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Pods change their owner while the old owner's requests are still on their way. */
+/** Packets are delayed beyond fetch timeouts, and pods change their owner while requests are still on their way. */
 @Tag("slow")
 @ExtendWith(PrivateNamespaces.class)
 class PacketDelayTest {
@@ -50,6 +50,37 @@ class PacketDelayTest {
     @Test
     void keepsThePodLimitOverHttp1(@TempDir Path directory) throws Exception {
         verifyDelays(directory, Option.DELAY_RELAYS, Option.HTTP1_PODS);
+    }
+
+    @Test
+    void blamesNoPodForDelaysOverHttp2(@TempDir Path directory) throws Exception {
+        verifyTimeouts(directory, Option.DELAY_RELAYS);
+    }
+
+    @Test
+    void blamesNoPodForDelaysOverHttp1(@TempDir Path directory) throws Exception {
+        verifyTimeouts(directory, Option.DELAY_RELAYS, Option.HTTP1_PODS);
+    }
+
+    /** The delay takes about half of the slow documents beyond the fetch timeout. */
+    private static void verifyTimeouts(Path directory, Option... options) throws Exception {
+        try (VirtualNetwork network = new VirtualNetwork(directory, 3, FaultRun.WORLD, options)) {
+            Deployment deployment = network.getDeployment();
+            List<QueryRecord> records = FaultRun.recordScenario(
+                    deployment,
+                    random -> UserQuery.sampleHomepage(deployment.getWorld(), random)
+                            .withOptions(
+                                    request -> request.setFetchTimeoutMs(3_000).setTimeoutMs(QUERY_TIMEOUT_MS)),
+                    run -> {
+                        for (ClusterProcess node : deployment.cluster().getNodes()) {
+                            network.getRelay(node).setDelay(Duration.ofMillis(1_500), VirtualNetwork.BRIDGE_ADDRESS);
+                            Thread.sleep(4_000);
+                            network.getRelay(node).setDelay(Duration.ZERO);
+                        }
+                    });
+
+            PromiseAssertions.assertComplete(PromiseAssertions.assertPromisesKept(deployment, records));
+        }
     }
 
     private static void verifyDelays(Path directory, Option... options) throws Exception {

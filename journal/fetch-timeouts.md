@@ -1,0 +1,48 @@
+# When a timeout is the pod's
+
+## Problem
+In a ten-minute HTTP/2 run on 60 nodes, 61 of 575 manifests listed working pods as `timeout`, nearly all at two origins. Each
+simulator machine served two. Three of the entries were kept, all from one origin.
+
+The first guesses were slow documents, which have only 500 ms to spare, and a drifting clock on that machine. Recomputing the world
+refutes both for those three: they take 201, 302 and 382 ms, and their pods did not stall at any time in the run. So something
+held them for over 2.6 s, or a connection could not be established for 3 s. One node's 29,891 retries point to the network path,
+because `TCP_USER_TIMEOUT` was 300 ms. The records cannot tell the two apart, and both reproduce.
+
+## Method
+`FetchBenchmark` at 14,000 documents/s over 64 origins, with its server in another network namespace, behind a TUN relay that
+forwards at most 40,000 packets/s each way. The other cores were busy. Figures are documents of working pods that were missed, of
+about 220,000, in one run each. `PacketDelayTest` repeats the first case with a whole cluster.
+
+| Fault, HTTP/2 | Before | With evidence | And longer connect timeouts |
+| --- | --- | --- | --- |
+| Outgoing packets delayed by 1.5 s, for 2 s | 275 | 0 | |
+| Server stopped for 2 s | 122 | 1 | 0 |
+| Incoming bandwidth cut to 300 KB/s for 6 s: a queue of 5 s, then loss | 110,303 | 95,520 | 3,240 |
+
+## Options
+1. Time out only if the connection has received something lately. A congested connection receives all the time, only late.
+2. Stop a clock per connection while its round trips are slow. Every distant origin would then get longer timeouts.
+3. Two pieces of evidence per request: when it had arrived, and a round trip that began one timeout after that. Chosen.
+
+Each piece may be 200 ms off. A busy origin supplies both with its ordinary responses, so its stalled pods time out after 3 s
+without a probe. A quiet HTTP/2 connection gets a PING for each. HTTP/1.1 has no PING: `TCP_INFO` says when the request was
+acknowledged, and enabling keepalive makes the kernel probe at once. Both are used only once a request is overdue. They show that
+the server's host is live, so over HTTP/1.1 a stall of the server's process still counts, rightly, against the pod.
+
+In the third case most timeouts came from reconnecting. TCP gave up, the next attempt took over 3 s, and that failed the origin's whole
+queue. If TCP gives up while bytes still arrive, attempts now do not time out for 15 s.
+
+Over HTTP/1.1 the same fault left each single origin silent for 3 s, with 51,958 timeouts. `CongestionDetector` discounts silence
+while all of a loop's responses are late, which left 604. It changed nothing over HTTP/2.
+
+The cluster test, whose connections are quiet, then found two gaps in the rule for silence. Over HTTP/1.1 it ran from the write even
+after a late TCP acknowledgement; it now runs only from a probe. Over HTTP/2 it ignored that TCP was making slow progress; two round
+trips, as TCP estimates them, are now subtracted. It also timed out the hub's 10 MB profile, whose transfer needs many round trips.
+A receiver has no reliable measure of those, so each 32 KiB of a body now restarts the timeout.
+
+## What remains
+- An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.
+- A request can now be answered although it arrived more than a timeout after its write: 4.3 s was seen under a delay of 1.5 s,
+  probably because a retransmission timeout had shrunk the congestion window. The verifier assumed otherwise, and now allows an
+  arrival until the query's end.
