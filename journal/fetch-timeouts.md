@@ -39,7 +39,8 @@ while all of a loop's responses are late, which left 604. It changed nothing ove
 The cluster test, whose connections are quiet, then found two gaps in the rule for silence. Over HTTP/1.1 it ran from the write even
 after a late TCP acknowledgement; it now runs only from a probe. Over HTTP/2 it ignored that TCP was making slow progress; two round
 trips, as TCP estimates them, are now subtracted. It also timed out the hub's 10 MB profile, whose transfer needs many round trips.
-A receiver has no reliable measure of those, so each 32 KiB of a body now restarts the timeout.
+A receiver has no reliable measure of those, so each 32 KiB of a body now restarts the timeout. So does the head, since
+even a small body can follow it by a round trip.
 
 ## What remains
 - An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.

@@ -95,3 +95,7 @@ HTTP/1.1 cannot cancel a request otherwise. System calls are about 45% in all. R
 was estimated to save under a quarter, and would need a second path for TLS. It was not built.
 
 **DPoP.** The native ES256 signature is 87% of a proof's cost, the random `jti` 4% and JSON 3%. Nothing was changed.
+
+**Coalescing wake-ups** (`WakeupLimitingEventLoop` in commit b8b82c7). Sleeping and waking were about 8% of a node's profile, so a
+busy loop was made to poll only every 2 or 4 ms. On 24 machines a node then used 1.74 and 1.71 cores, against 1.73 and 1.75 without.
+It was removed.

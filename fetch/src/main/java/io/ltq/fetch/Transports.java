@@ -1,8 +1,6 @@
 package io.ltq.fetch;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -17,7 +15,6 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.Executor;
 
 /** Selects Netty's transport for the whole process: epoll where its native library loads, else NIO. */
 public final class Transports {
@@ -32,12 +29,7 @@ public final class Transports {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
-            @Override
-            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                return new WakeupLimitingEventLoop(this, executor, handlerFactory);
-            }
-        };
+                isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {
