@@ -35,6 +35,7 @@ final class PreviewPublisher {
     private boolean isComputing;
     private long dueAtNanos;
     private long previousPreviewNanos;
+    private long maxCostNanos;
 
     PreviewPublisher(
             Evaluator evaluator,
@@ -90,11 +91,14 @@ final class PreviewPublisher {
     private void finishComputation() {
         boolean isEmpty = publishedRows.length == 0;
         long previewNanos = timings.getCpuNanos(QueryTimings.Activity.PREVIEWS);
+        // Costs are elapsed times. One pause of the thread, multiplied, would hold back the next preview for seconds.
+        long costNanos = Math.min(previewNanos - previousPreviewNanos, 2 * maxCostNanos);
+        maxCostNanos = Math.max(maxCostNanos, previewNanos - previousPreviewNanos);
         long intervalNanos = isEmpty ? 0 : MIN_INTERVAL_NANOS;
         double share = isEmpty ? CPU_SHARE_WHILE_EMPTY : CPU_SHARE;
         if (previewNanos > INITIAL_ALLOWANCE_NANOS + (long) (share * (double) timings.getTotalCpuNanos())) {
             int multiple = isEmpty ? BACKOFF_COST_MULTIPLE_WHILE_EMPTY : BACKOFF_COST_MULTIPLE;
-            intervalNanos = Math.max(intervalNanos, multiple * (previewNanos - previousPreviewNanos));
+            intervalNanos = Math.max(intervalNanos, multiple * costNanos);
         }
         dueAtNanos = timings.getNowNanos() + intervalNanos;
         previousPreviewNanos = previewNanos;

@@ -58,6 +58,22 @@ class BatchingTest {
     }
 
     @Test
+    void delaysFirstPreviewByNoMoreThanPauseOfThread() {
+        for (int readingCount = 0; readingCount < 50; readingCount++) {
+            Simulation paused = new Simulation();
+            paused.getWeb().putTurtle("me", "<me> :follows <fast>, <slow> .");
+            paused.getWeb().putTurtle("fast", "<fast> :name 'Name' .");
+            paused.getWeb().setDelayMillis(path -> path.equals("slow") ? 5_000 : 10);
+            paused.getScheduler().schedulePause(readingCount, 100);
+
+            QueryHandle query = paused.startQuery(Simulation.createRequest("SELECT * { <me> :follows/:name ?name } ORDER BY ?name LIMIT 5"), paused.createLog());
+            paused.getScheduler().runUntil(() -> query.getPreview() != null);
+
+            assertThat(paused.getScheduler().getElapsedMillis()).as("pause after %d clock readings", readingCount).isLessThanOrEqualTo(10 + 10 + 100);
+        }
+    }
+
+    @Test
     void resumesFromPinThatWasEncodedOverSeveralSlices() {
         // The pin and the index on ?tag both exceed the work that one call may do.
         web.putTurtle("me", repeatTemplate("<me> :tag 'tag%d' .", 48_000) + "<me> :follows <fast>, <slow> .");

@@ -21,6 +21,8 @@ public final class SimulatedScheduler extends AbstractExecutorService implements
     private final Queue<ScheduledTask<?>> tasks = new PriorityQueue<>();
     private long nowNanos;
     private long nextSequence;
+    private long readingsUntilPause = Long.MAX_VALUE;
+    private long pauseNanos;
 
     /** Runs tasks until {@code condition} holds, and fails if they run out before. */
     public void runUntil(BooleanSupplier condition) {
@@ -30,7 +32,7 @@ public final class SimulatedScheduler extends AbstractExecutorService implements
                 throw new AssertionError("no task is scheduled at " + getElapsedMillis() + " ms");
             }
             if (!task.isCancelled()) {
-                nowNanos = task.dueAtNanos;
+                nowNanos = Math.max(nowNanos, task.dueAtNanos);
                 task.run();
             }
         }
@@ -40,12 +42,21 @@ public final class SimulatedScheduler extends AbstractExecutorService implements
         runUntil(schedule(() -> {}, millis, TimeUnit.MILLISECONDS)::isDone);
     }
 
+    /** Advances the clock after {@code readingCount} more readings, as a garbage collection does in the middle of a task. */
+    public void schedulePause(int readingCount, long pauseMillis) {
+        readingsUntilPause = readingCount;
+        pauseNanos = TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+    }
+
     public long getElapsedMillis() {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
     }
 
     @Override
     public long getNanos() {
+        if (readingsUntilPause-- == 0) {
+ nowNanos += pauseNanos;
+ }
         return nowNanos;
     }
 
