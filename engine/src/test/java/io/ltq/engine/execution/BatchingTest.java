@@ -66,10 +66,14 @@ class BatchingTest {
             paused.getWeb().setDelayMillis(path -> path.equals("slow") ? 5_000 : 10);
             paused.getScheduler().schedulePause(readingCount, 100);
 
-            QueryHandle query = paused.startQuery(Simulation.createRequest("SELECT * { <me> :follows/:name ?name } ORDER BY ?name LIMIT 5"), paused.createLog());
+            QueryHandle query = paused.startQuery(
+                    Simulation.createRequest("SELECT * { <me> :follows/:name ?name } ORDER BY ?name LIMIT 5"),
+                    paused.createLog());
             paused.getScheduler().runUntil(() -> query.getPreview() != null);
 
-            assertThat(paused.getScheduler().getElapsedMillis()).as("pause after %d clock readings", readingCount).isLessThanOrEqualTo(10 + 10 + 100);
+            assertThat(paused.getScheduler().getElapsedMillis())
+                    .as("pause after %d clock readings", readingCount)
+                    .isLessThanOrEqualTo(10 + 10 + 100);
         }
     }
 

@@ -55,8 +55,8 @@ public final class SimulatedScheduler extends AbstractExecutorService implements
     @Override
     public long getNanos() {
         if (readingsUntilPause-- == 0) {
- nowNanos += pauseNanos;
- }
+            nowNanos += pauseNanos;
+        }
         return nowNanos;
     }
 

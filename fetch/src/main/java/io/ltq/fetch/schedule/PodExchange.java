@@ -134,7 +134,7 @@ final class PodExchange implements Exchange {
     public void onArrivalBounded(long delayNanos) {
         latestArrivalNanos = scheduler.clock.updateTime() + delayNanos;
         pod.limiter.recordArrival(latestArrivalNanos);
-        scheduler.onArrivalBounded(pod, latestArrivalNanos);
+        scheduler.dispatcher.onArrivalBounded(pod, latestArrivalNanos);
         if (undiscoveredArrival != null) {
             undiscoveredArrival.recordArrival(latestArrivalNanos);
         }

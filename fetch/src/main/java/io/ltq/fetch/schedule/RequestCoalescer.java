@@ -159,7 +159,7 @@ final class RequestCoalescer {
                 requireNonNull(pod.queue).shareRequest(joined);
             }
         }
-        scheduler.onWaiterJoined(joined, waiter);
+        scheduler.dispatcher.onWaiterJoined(joined, waiter);
         return true;
     }
 
@@ -204,7 +204,8 @@ final class RequestCoalescer {
                         || scheduler.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND);
         if (admitted) {
             cache.storeResponse(request.url, response);
-            request.pod.hasStoredResponse = true;
+            // Documents near seeds are always looked up, so the pod's other documents need not be.
+            request.pod.hasStoredResponse |= !keptFresh;
         } else if (request.stored != null) {
             cache.removeResponse(request.url, request.scope);
         }

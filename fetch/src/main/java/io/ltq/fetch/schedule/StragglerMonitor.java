@@ -88,9 +88,9 @@ final class StragglerMonitor {
         }
         if (awaitsHedge(exchange) && ageNanos >= hedgeDelayNanos) {
             exchange.hedged = true;
-            if (scheduler.canSendAtOnce(request, HEDGE_RESERVE_PERMITS)) {
+            if (scheduler.dispatcher.canSendAtOnce(request, HEDGE_RESERVE_PERMITS)) {
                 scheduler.counters.addCount(FetchCounter.HEDGES, 1);
-                scheduler.sendRequest(request.createHedge());
+                scheduler.dispatcher.sendRequest(request.createHedge());
             }
         }
         if (request.hasWaiters() || ageNanos < ABANDON_NANOS) {
