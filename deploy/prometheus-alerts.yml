@@ -24,11 +24,11 @@ groups:
           summary: More than 1% of the queries end with an error. Search the logs for "Query failed".
 
       - alert: LtqCapacityLow
-        expr: avg(ltq_admission_utilization) > 0.75
+        expr: avg(ltq_admission_utilization) > 0.75 or avg(avg_over_time(ltq_admission_cluster_delay_seconds[5m])) > 0.014
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: The cluster is close to the CPU utilization at which it refuses queries.
+          summary: The cluster is close to the CPU utilization or queueing delay at which it refuses queries.
 
       - alert: LtqLeasesExpiring
         expr: increase(ltq_lease_expiries_total[10m]) > 5

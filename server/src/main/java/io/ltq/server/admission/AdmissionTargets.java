@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param delay the wait for an event loop or on a peer connection, as a mean over the nodes
  */
 public record AdmissionTargets(double utilization, Duration delay) {
-    public static final AdmissionTargets DEFAULT = new AdmissionTargets(0.9, Duration.ofMillis(10));
+    public static final AdmissionTargets DEFAULT = new AdmissionTargets(0.9, Duration.ofMillis(20));
 
     public AdmissionTargets {
         if (!(utilization > 0 && utilization <= 1)) {

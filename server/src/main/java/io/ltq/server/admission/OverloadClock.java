@@ -7,7 +7,7 @@ package io.ltq.server.admission;
  */
 final class OverloadClock {
     /** A small part of a pod's response time, and twice the default target of admission. */
-    private static final double TOLERATED_DELAY_SECONDS = 0.02;
+    private static final double TOLERATED_DELAY_SECONDS = 0.04;
 
     private volatile long lostNanos;
 

@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The policies of a whole cluster in a closed loop with its load, on a simulated clock and with a fixed seed. */
 class ClusterAdmissionTest {
-    /** The queries per second at which the sixty nodes reach the default target delay. */
+    private static final AdmissionTargets TARGETS = new AdmissionTargets(0.9, Duration.ofMillis(10));
+
+    /** The queries per second at which the sixty nodes reach the target delay. */
     private static final double CAPACITY = 290;
 
     /** The same for each node of a cluster with a speed of 1. */
@@ -98,7 +100,7 @@ class ClusterAdmissionTest {
 
     @Test
     void refusesAtMostOneInAThousandAtThreeQuartersOfTheCapacityOfSixNodes() {
-        SimulatedCluster cluster = new SimulatedCluster(AdmissionTargets.DEFAULT, 1, 1, 1, 1, 1, 1);
+        SimulatedCluster cluster = new SimulatedCluster(TARGETS, 1, 1, 1, 1, 1, 1);
 
         SimulatedClient client = cluster.offerLoad(600, 0.75 * 6 * NODE_CAPACITY);
 
@@ -107,7 +109,7 @@ class ClusterAdmissionTest {
 
     @Test
     void limitsASimultaneousBurstAtOneNodeToAFewSecondsOfWork() {
-        SimulatedCluster cluster = new SimulatedCluster(AdmissionTargets.DEFAULT, 1);
+        SimulatedCluster cluster = new SimulatedCluster(TARGETS, 1);
         cluster.runClients(60);
         SimulatedClient client = new SimulatedClient(null, 0);
 
@@ -147,7 +149,7 @@ class ClusterAdmissionTest {
     /** The speeds fall from 1.25 to 0.75 times {@code meanSpeed}; the last machine has half the speed of the first. */
     private static SimulatedCluster createSixtyNodes(double meanSpeed) {
         return new SimulatedCluster(
-                AdmissionTargets.DEFAULT,
+                TARGETS,
                 IntStream.range(0, 60)
                         .mapToDouble(index -> meanSpeed * (index < 59 ? 1.25 - index / 116.0 : 0.625))
                         .toArray());

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadClockTest {
     @ParameterizedTest
-    @CsvSource({"0, 0", "20, 0", "40, 500", "2000, 990"})
+    @CsvSource({"0, 0", "40, 0", "80, 500", "4000, 990"})
     void countsOnlyTheShareOfASecondThatQueuesCost(int delayMillis, int expectedLostMillis) {
         OverloadClock clock = new OverloadClock();
 

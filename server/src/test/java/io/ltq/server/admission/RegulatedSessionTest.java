@@ -20,10 +20,10 @@ class RegulatedSessionTest {
 
     @Test
     void extendsTheDeadlineByTheTimeLostSinceTheSessionOpenedHoweverLong() {
-        overloadClock.recordInterval(10, 0.04);
+        overloadClock.recordInterval(10, 0.08);
         FetchSession session = openSession();
 
-        overloadClock.recordInterval(1_000, 0.04);
+        overloadClock.recordInterval(1_000, 0.08);
 
         assertThat(Duration.ofNanos(session.getFaultDelayNanos())).hasSeconds(500);
     }
