@@ -23,6 +23,22 @@ now waits only for the silence timeout, which fell from 2 s to 1.5 s.
 The paused bookie stalled nobody: the 66 queries submitted in the next 9 s were accepted within 242 ms of the successful request,
 and the 61 after the kill within 163 ms.
 
+One run after those changes, at 6 queries a second and a load average of 100, had only five resumed queries. The slowest
+lost 7.4 s after either signal, against 15.6 s (paused) and 6.9 s (killed) before. The killed node was removed after 1.2 s instead
+of 0.5 s; the lease had grown to 800 ms meanwhile.
+
+## Takeovers that should not happen
+
+In an overloaded run of 60 nodes, slow nodes were removed and rejoined hundreds of times, and 343 ledgers were fenced. Each
+takeover traverses again, which adds to the overload. Four things fed that loop; their remedies were not measured at that scale.
+
+| Cause | Remedy |
+| --- | --- |
+| A removal cut the forwarded streams that still flowed. Their resumes fenced all queries of the node | A removal ends only a call that has no response yet |
+| A node abandoned its queries after 2 s without lease and peers | 5 s, which a real partition now costs too |
+| A waiting resume asked the coordinators every 50 ms, with two syncs | One sync, and an interval of a quarter of the wait |
+| Clients retried every 250 ms | A quarter of the outage, up to 2 s, plus jitter |
+
 ## Shortening the second traversal
 
 `TakeoverBenchmark` (commit 81a06ae) runs each homepage on several engines at once, against simulated pods, and resumes it on

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionDetectorTest {
     @ParameterizedTest
-    @CsvSource({"true,8", "false,2"})
+    @CsvSource({"true,8", "false, 5"})
     void waitsOutAnElectionOnlyWhilePeersRespond(boolean peersResponding, int expectedSeconds) {
         Member self = new Member("a", 1, "", 0, 0, "");
         FakeMembership membership = new FakeMembership(self, List.of(self, new Member("b", 1, "", 0, 0, "")));

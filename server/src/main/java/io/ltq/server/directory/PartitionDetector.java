@@ -12,7 +12,8 @@ public final class PartitionDetector {
     /** Longer than a coordinator election, which suspends the lease of every node and moves no query. */
     private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(8);
 
-    private static final Duration LEASE_TIMEOUT_WITHOUT_PEERS = Duration.ofSeconds(2);
+    /** Long enough for an overloaded node to reconnect and rejoin, since its queries would all traverse again. */
+    private static final Duration LEASE_TIMEOUT_WITHOUT_PEERS = Duration.ofSeconds(5);
 
     private final Membership membership;
     private final BooleanSupplier peersResponding;
