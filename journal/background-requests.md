@@ -59,6 +59,12 @@ What remains is mostly viewers with seven to nine lists. Their pod must still se
   refusals now mark a pod unavailable, as three timeouts do.
 - A reserve of seven was no better than five. Promotion at 2.2 s instead of 3 s improved the end's median from 1.05 to 1.00 and
   changed the rows little; 2.5 s was chosen.
+- Spacing background requests by 250 ms looked useful in the prototype. In the longer run with peer hops, and with promotion at 3 s, it
+  was worse: 1.54 for the rows, and a median of 1.17 for the end.
+- **A pause delayed the first preview tenfold.** The backoff between previews multiplied their elapsed time, garbage collection
+  included. It was found by reading and reproduced on the simulated clock. A cost now counts as at most twice the highest earlier one.
+- In a profile of a real node at 34 µs per document, the queues, priorities, refreshes and added cache lookups took about 1 µs. The queues
+  and lookups were trimmed afterwards, without a new profile.
 - Hedging cannot help here, because a document's delay is fixed ([hedging.md](hedging.md)).
 
 ## Counting from a confirmation
