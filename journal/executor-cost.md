@@ -39,7 +39,27 @@ A stack sampler on a query through 200,000 links found two slices far above the 
 index (13-19 ms). Both can now be suspended. The longest remaining slices take 4-8 ms: resizing a hash table, sorting the hub's edges and copying
 the manifest. The index of an OPTIONAL or EXISTS is still built in one call. Queries have no priorities; they take turns by slice.
 
+## A semi-join inside OPTIONAL
+The two sides of an OPTIONAL were evaluated independently. A homepage therefore joined every like and comment with its document,
+and stored the result, although about one post in twenty matches. Successful lookups are the ones that miss the caches.
+
+The values that the required side binds to one shared variable now filter one input of each join on the optional side. The filter is a
+join of its own, with a stored result. As one more input of the n-way join it would save little, since a row from a like's document would
+still find its post before failing. It applies only if the required side streams, so not to a second OPTIONAL in a row.
+A required side that rejects nothing pays for one more lookup and copy per row; that case was not measured.
+
+| Three runs each | Without | With |
+| --- | --- | --- |
+| `InterleavedHomepagesBenchmark`, side by side on a busy machine, [without parsing](owner-side-parsing.md): µs per document | 7.1, 6.4, 6.7 | 6.5, 6.3, 5.8 |
+| Its peak MB | 198 | 189 |
+| Evaluation in the profile of [eight nodes](peer-transport.md#where-open-requests-are-kept), % | 4.50, 4.57, 4.60 | 3.65, 3.97, 3.83 |
+
+Those cluster runs also had batched routing and faster dot segments. Their total went from 46.7, 42.4 and 42.4 µs per document to 43.1, 39.0 and 38.6.
+The changed code's shares explain only about 2 of those 8 percent.
+
 ## What did not help
+- Keeping a document's hash in the `Document` itself removes one of its three objects. The benchmark's young pauses fell from 231, 229 and 195 ms
+  to 203, 224 and 176, and its time per document did not change (7.0, 6.4, 5.9 against 6.3, 6.5, 6.1 µs). That was too little for a second form of every outcome.
 - The compiler's share is not a deoptimization loop: a compilation log showed 175 traps in all, at most seven per method and reason. C2 inlines
   the same operators into each enclosing method as it becomes hot, in units of 30-40 KB. `-XX:InlineSmallCode=1000` cut C2's CPU time
   by 30% with no measurable slowdown; `-XX:MaxInlineLevel=6` changed nothing (two runs each).

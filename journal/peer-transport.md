@@ -48,12 +48,43 @@ On 60 real machines packets cost about two of a node's four cores, and 59 connec
 acknowledgements are only 15% of the segments (12 nodes on loopback), so the interval is what matters. A node with more
 than 32 peers flushes every 20 ms, which by calculation halves these packets and adds about 10 ms to a fetch.
 
-## Bodies or filtered triples
+Whether bodies or triples cross the connection is the subject of [owner-side-parsing.md](owner-side-parsing.md).
 
-Owners could parse and filter, and return triples. That was not built, only bounded: sending no body at all saves 0.7 to
-1.2 µs (first table), and triples would save less. It would add a query's predicates at every owner, and the executor
-would still need the bodies of the documents that it logs. Its real gain, one parse per shared document, does not apply
-to the half of all reads that carry a credential. Owners return bodies.
+## Where open requests are kept
+
+Each connection had a table of its open requests: a lock, a stack of free slots and three arrays, all written by several cores.
+On one of 60 machines it took 3.7% of the profile. The table now belongs to the session, whose requests fill consecutive slots
+without a lock. It took 0.7% on one of 24 machines with a similar load per node, and 0.9% with eight nodes on one machine.
+Those are different clusters and commits, not an alternating comparison. The cost is that a stalled or closed connection must scan
+all sessions' tables for its requests.
+
+Requests are also routed in batches, with one lookup and one lock per owner, and results are delivered in batches after
+prefetching their requests. Eight nodes ran on 26 cores of an otherwise idle machine at 30 homepages a second, alternating b8b82c7 and eaff089:
+
+| Share of all nodes' profile, % | Before | After |
+| --- | --- | --- |
+| Sending requests | 3.59, 3.56, 3.70 | 3.12, 3.02, 3.00 |
+| Reading and delivering results | 2.12, 2.37, 2.29 | 2.09, 2.12, 2.01 |
+| Locating pods; origins now share equal path patterns | 1.52, 1.62, 1.66 | 1.44, 1.55, 1.58 |
+| Polling sessions for fault delay; now without a lock | 0.07, 0.08, 0.05 | 0.04, 0.02, 0.01 |
+
+Prefetching results gained far less than the expected half: the misses overlap, but the lock of the query's result queue remains.
+
+## A slow owner
+
+The only bound was 65,536 open requests per connection, which is 3.9 million from 59 peers. In a run of 60 nodes one slow machine
+reached 1.8 million and paused for up to 0.9 s per collection, and the cluster did not recover.
+
+A small fixed window was rejected on paper. A request to a stalled or rate-limited pod stays open for seconds and costs its owner
+nothing, so one query could fill the window and delay every other. Instead an owner reports its open requests every 100 ms. Below
+100,000, windows grow by their share of the difference; above, each connection keeps an equal share of 100,000. The rest waits at the executors, by
+priority and then oldest query first, and extends the deadline.
+
+One of four local nodes shared a core with five busy loops for 42 s, at 16 homepages a second and with `--target-delay 1s` (one run). Sampled every
+4 s, it held at most 88,000 requests while up to 86,000 more waited at executors. All accepted queries ended and the record verified.
+
+Two limits remain. The window bounds the owner but not the number of waiting queries, which is admission's job. And it does not
+tell origins apart: if a hanging provider alone kept 100,000 requests open at one owner, that owner's other requests would queue behind them.
 
 ## Large bodies
 

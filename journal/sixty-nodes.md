@@ -38,7 +38,8 @@ place, where its tables are never in the processor's cache.
 | Moving new queries off nodes that are short of CPU | At 200 a second, 19 of the 30 slowest queries ran on four machines. The p99 for 90% of rows fell from 2.42 to 2.04, in one run that also had shorter commit delays and other small changes. The least idle machine went from 8% to 14% idle | Yes |
 
 The tunnel charges mostly per wake-up: sending 2,000 small packets a second cost about as much as 2,000 of 55 KB. So
-compressing bodies, or filtering triples at the owner, was not built.
+compressing bodies, or filtering triples at the owner, was not built then. A later measurement found that bytes do cost:
+see [owner-side-parsing.md](owner-side-parsing.md).
 
 ## What limits the latency
 At 100 a second, with CPU to spare, 28 of 1,517 queries needed more than 1.55 times their floor for 90% of the rows. Most were large, and

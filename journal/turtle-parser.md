@@ -32,6 +32,10 @@ Best pass of each process, in µs per document, with the predicate filter.
 | Terms are interned in batches | 2.70, 2.73, 3.00 |
 | Prefixed predicates are cached by their spelling (six processes; 2.42-2.80 without it in the same round) | 2.08-2.43, once 3.12 |
 
+Resolving a leading `../` against the base, instead of rewriting the joined IRI, and ending a search with one more word instead of a byte loop, took
+parsing and writing a block from 2.89, 2.06 and 2.42 µs to 2.03, 1.81 and 2.31 (side by side on a saturated machine). In a cluster's
+profile the parser went from 7.1, 7.1 and 7.7% to 6.8, 7.2 and 6.7%. Both ranges overlap.
+
 Batched interning copies each term once more, and so costs a little here, where the caches are warm and a batch is one document. It is kept for
 the cold case in [executor-cost.md](executor-cost.md).
 
