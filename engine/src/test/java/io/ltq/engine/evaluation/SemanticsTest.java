@@ -29,6 +29,17 @@ class SemanticsTest {
         assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder(expected.split(","));
     }
 
+    @Test
+    void optionalJoinsEarlierRowsOnceWithEachLaterRowOfTheSameKey() {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?user { ?s :tag ?tag OPTIONAL { ?s :like ?like . ?like :by ?user } }")
+                .readDocument(":a :like :first . :first :by :alice . :untagged :like :second . :second :by :bob .")
+                .readDocument(":a :tag 1, 2 . :unliked :tag 3 .")
+                .readDocument(":a :like :second .");
+        assertThat(driver.finishQuery().formatRows())
+                .containsExactlyInAnyOrder(":alice", ":alice", ":bob", ":bob", "-");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             REGEX("a|b)", "^a[|]b[)]$")                          => true
