@@ -12,7 +12,15 @@ but not its work as an owner.
 | --- | --- |
 | A fixed weight per node | Rejected on paper: the host's stolen time changes during a run |
 | Each node changes its own weight | Rejected on paper: a handover completes only after 4 s without another change, and overlapping ones pause pods |
-| The oldest member sets all weights every 15 s | Built: `--balance-shards`. It already receives every node's load report |
+| The oldest member sets all weights once per round | Built: `--balance-shards`. It already receives every node's load report |
 
-The signal is the queueing delay relative to the median, so a uniform overload moves nothing. A node must be slow in 8 of 10
-samples, which a collection pause is not. The thresholds are guesses and were not tuned.
+## The signal
+
+The first version (ca5e938) used the queueing delay against the median, with rounds of 15 s and steps of 25%. It found a node
+that was stopped for two thirds of the time on one machine. On 24 machines it did harm: weights scattered from 35 to 100 on
+noise and never settled, and other owners rose from 59,000 to 81,000 documents a second. Lowering one weight had also raised
+the cap of every other node, so the shards went wherever the hash preferred.
+
+Without balancing, the same 3 or 4 of those machines were always the slow ones, 7-14% idle against a median of 26%. The signal
+is now the CPU utilization over 40 s, a step is one shard, and the least utilized nodes receive one each at most. This version
+has been tested on the simulated clock only.

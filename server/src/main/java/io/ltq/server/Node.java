@@ -118,7 +118,7 @@ final class Node implements AutoCloseable {
         admission = resources.addResource(createAdmission(
                 new EventLoops(listLoops(queryLoops), listLoops(networkLoops)), config.admission(), engine, fetcher));
         if (options.cluster.balancesShards()) {
-            admission.addDelayListener(config.self(), membership::reportDelays);
+            admission.addUtilizationListener(config.self(), membership::reportUtilizations);
         }
 
         LocalQueries localQueries = new LocalQueries(

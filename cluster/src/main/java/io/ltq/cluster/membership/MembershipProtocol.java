@@ -9,7 +9,6 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -107,8 +106,8 @@ final class MembershipProtocol {
         partitions.recordUnreachable(member, time.getNanos());
     }
 
-    void reportDelays(Map<Member, Duration> delays) {
-        weights.recordDelays(getView(), delays);
+    void reportUtilizations(Map<Member, Float> utilizations) {
+        weights.recordUtilizations(getView(), utilizations);
     }
 
     /** Must be called once per renewal interval. */

@@ -9,7 +9,6 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,9 +95,9 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
-    /** Reports the members' queueing delays. If the oldest member does so once per second, slow ones give up origin shards. */
-    public void reportDelays(Map<Member, Duration> delays) {
-        thread.execute(() -> protocol.reportDelays(delays));
+    /** Reports the members' CPU utilizations. If the oldest member does so once per second, slow ones give up origin shards. */
+    public void reportUtilizations(Map<Member, Float> utilizations) {
+        thread.execute(() -> protocol.reportUtilizations(utilizations));
     }
 
     /** Returns this node's weight for origin shards in percent, or 0 if it is not a member. */

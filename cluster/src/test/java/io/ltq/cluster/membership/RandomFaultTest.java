@@ -63,13 +63,13 @@ class RandomFaultTest {
                 .parallel()
                 .forEach(seed -> runFaults(seed, (cluster, index) -> {
                     Simulation simulation = cluster.getSimulation();
-                    Map<Member, Duration> delays = cluster.listRunningNodes().stream()
+                    Map<Member, Float> utilizations = cluster.listRunningNodes().stream()
                             .collect(Collectors.toMap(
                                     SimulatedNode::getMember,
-                                    node -> Duration.ofSeconds(
-                                            simulation.getRandom().nextInt(3) / 2)));
+                                    node -> simulation.getRandom().nextFloat(0.5f, 1)));
                     for (SimulatedNode node : cluster.listRunningNodes()) {
-                        node.runTask(() -> Collections.nCopies(15, delays).forEach(node.getProtocol()::reportDelays));
+                        node.runTask(() -> Collections.nCopies(WeightPlanner.SAMPLES_PER_ROUND, utilizations)
+                                .forEach(node.getProtocol()::reportUtilizations));
                     }
                     simulation.runFor(simulation.drawDuration(10_000));
                     injectFault(cluster, index, RandomFaultTest::createOriginShardPolicy);

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 
 /** A removal adds load to the other members, so it must not lead to further removals of members that are only slow. */
 class RemovalDampingTest {
-    private static final int NODE_COUNT = 30;
+    private static final int MEMBER_COUNT = 30;
 
-    private final SimulatedCluster cluster = new SimulatedCluster(1, NODE_COUNT, MembershipConfig.DEFAULT);
+    private final SimulatedCluster cluster = new SimulatedCluster(1, MEMBER_COUNT, MembershipConfig.DEFAULT);
     private final Simulation simulation = cluster.getSimulation();
 
     @Test
@@ -35,7 +35,8 @@ class RemovalDampingTest {
 
     @Test
     void simultaneousCrashesAreStillRemoved() {
-        IntStream.range(10, NODE_COUNT).forEach(index -> cluster.getNode(index).kill());
+        IntStream.range(10, MEMBER_COUNT)
+                .forEach(index -> cluster.getNode(index).kill());
 
         assertThat(simulation.runUntil(() -> cluster.listMemberIndexes().size() == 10))
                 .isLessThan(ofSeconds(7));

@@ -1,12 +1,10 @@
 package io.ltq.cluster.membership;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.PermitTable;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -29,24 +27,22 @@ class ShardBalancingTest {
 
     @Test
     void slowMemberGivesUpShardsUntilItKeepsUpAndRegainsThemLater() {
-        int initialCount = countShards(SLOW_INDEX);
+        reportUtilizations(300, index -> index == SLOW_INDEX ? 55 + 5 * countShards(index) : 82 - index);
+        assertThat(IntStream.range(0, 5).map(this::countShards)).containsExactly(8, 8, 6, 9, 9);
 
-        reportDelays(60, index -> index == SLOW_INDEX && countShards(index) > 5 ? 100 : 10);
-        assertThat(countShards(SLOW_INDEX)).isEqualTo(5).isLessThan(initialCount);
-
-        reportDelays(360, index -> 10);
-        assertThat(countShards(SLOW_INDEX)).isEqualTo(initialCount);
+        reportUtilizations(150, index -> 50);
+        assertThat(IntStream.range(0, 5).map(this::countShards)).containsOnly(8);
     }
 
     @Test
-    void uniformOverloadShortSpikesAndSmallDelaysMoveNoShard() {
+    void uniformOverloadShortSpikesAndLowLoadMoveNoShard() {
         int viewVersion = cluster.getCoordinator().getView().version();
 
-        reportDelays(60, index -> 200);
-        reportDelays(60, index -> index == SLOW_INDEX ? 3 : 0);
-        for (int round = 0; round < 10; round++) {
-            reportDelays(3, index -> index == SLOW_INDEX ? 900 : 10);
-            reportDelays(4, index -> 10);
+        reportUtilizations(90, index -> 95 + index);
+        reportUtilizations(90, index -> index == SLOW_INDEX ? 75 : 40);
+        for (int round = 0; round < 5; round++) {
+            reportUtilizations(4, index -> index == SLOW_INDEX ? 100 : 80);
+            reportUtilizations(16, index -> 80);
         }
 
         assertThat(cluster.getCoordinator().getView().version()).isEqualTo(viewVersion);
@@ -60,13 +56,13 @@ class ShardBalancingTest {
     }
 
     /** Also asserts that no pod is below half its rate in two consecutive seconds. */
-    private void reportDelays(int sampleCount, IntUnaryOperator delayMsByIndex) {
+    private void reportUtilizations(int sampleCount, IntUnaryOperator percentByIndex) {
         for (int count = 0; count < sampleCount; count++) {
-            Map<Member, Duration> delays = cluster.listRunningNodes().stream()
+            Map<Member, Float> utilizations = cluster.listRunningNodes().stream()
                     .map(SimulatedNode::getMember)
                     .collect(Collectors.toMap(
-                            member -> member, member -> ofMillis(delayMsByIndex.applyAsInt(member.peerPort()))));
-            cluster.listRunningNodes().forEach(node -> node.getProtocol().reportDelays(delays));
+                            member -> member, member -> percentByIndex.applyAsInt(member.peerPort()) / 100f));
+            cluster.listRunningNodes().forEach(node -> node.getProtocol().reportUtilizations(utilizations));
             int previousPermitCount = cluster.getMinPermitCount();
             cluster.getSimulation().runFor(ofSeconds(1));
             assertThat(Math.max(previousPermitCount, cluster.getMinPermitCount()))

@@ -9,7 +9,6 @@ import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,13 +130,12 @@ public final class AdmissionController implements AutoCloseable {
         return eventLoops.selectEventLoop();
     }
 
-    /** Passes the queueing delays of this node and its ready peers to {@code listener} once per second. */
-    public void addDelayListener(Member self, Consumer<Map<Member, Duration>> listener) {
+    /** Passes the CPU utilizations of this node and its ready peers to {@code listener} once per second. */
+    public void addUtilizationListener(Member self, Consumer<Map<Member, Float>> listener) {
         sampler.scheduleWithFixedDelay(
                 () -> listener.accept(Stream.concat(readyPeers.stream(), Stream.of(new Peer(self, getLoadReport())))
                         .collect(Collectors.toMap(
-                                Peer::member,
-                                peer -> Duration.ofNanos((long) (peer.report().delaySeconds() * 1e9))))),
+                                Peer::member, peer -> peer.report().utilization()))),
                 1,
                 1,
                 TimeUnit.SECONDS);

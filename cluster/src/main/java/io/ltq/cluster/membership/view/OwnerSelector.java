@@ -25,12 +25,11 @@ final class OwnerSelector {
                 .mapToLong(candidate -> hashNodeId(candidate.member().nodeId()))
                 .toArray();
         ownerIndexByOriginShard = new int[candidates.isEmpty() ? 0 : originShardCount];
-        int[] weights = candidates.stream().mapToInt(weightFunction).toArray();
-        long totalWeight = Arrays.stream(weights).sum();
+        int[] capacities = computeCapacities(
+                candidates.stream().mapToInt(weightFunction).toArray(), ownerIndexByOriginShard.length);
         int[] ownedCounts = new int[candidates.size()];
         for (int shard = 0; shard < ownerIndexByOriginShard.length; shard++) {
-            int ownerIndex = findHighestScore(
-                    shard, index -> ownedCounts[index] * totalWeight < (long) originShardCount * weights[index]);
+            int ownerIndex = findHighestScore(shard, index -> ownedCounts[index] < capacities[index]);
             ownerIndexByOriginShard[shard] = ownerIndex;
             ownedCounts[ownerIndex]++;
         }
@@ -43,6 +42,18 @@ final class OwnerSelector {
                 shard < ownerIndexByOriginShard.length
                         ? ownerIndexByOriginShard[shard]
                         : findHighestScore(shard, index -> true));
+    }
+
+    /** Scales an equal share, rounded up, by each weight, so that one weight does not change the other capacities. */
+    private static int[] computeCapacities(int[] weights, int shardCount) {
+        double equalShare = Math.ceil((double) shardCount / weights.length);
+        int[] capacities = Arrays.stream(weights)
+                .map(weight -> (int) Math.round(equalShare * weight / Registration.FULL_WEIGHT))
+                .toArray();
+        for (int deficit = shardCount - Arrays.stream(capacities).sum(); deficit > 0; deficit--) {
+            capacities[deficit % capacities.length]++;
+        }
+        return capacities;
     }
 
     private @Nullable Registration getCandidate(int index) {
