@@ -49,6 +49,9 @@ The rest needed [a cache that already holds the profiles](cache-refresh.md). Wit
 | Peer hops of 15 ms, and of 60 ms for background requests | 1.31 | 1.44 | 1.03 / 1.49 |
 | Those hops and `--direct-origin` | 1.28 | 1.31 | 1.03 / 1.46 |
 
+One run at the full 400 queries/s on 2 million pods, with those hops but only 60 s of warm-up, gave 1.39, 1.58 and 1.04 / 1.44,
+and 6,226 requests per homepage. Its late queries had the same causes. A warm run of that size was not made.
+
 What remains is mostly viewers with seven to nine lists. Their pod must still serve 1.4 requests a second to others.
 
 ## Other findings
