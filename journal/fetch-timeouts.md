@@ -42,6 +42,10 @@ trips, as TCP estimates them, are now subtracted. It also timed out the hub's 10
 A receiver has no reliable measure of those, so each 32 KiB of a body now restarts the timeout. So does the head, since
 even a small body can follow it by a round trip.
 
+One more HTTP/1.1 run timed out a small document of 379 ms, 3.3 s after its late confirmation. The cause was not established. BBR pacing or a lost
+segment fits, because a server's retransmission timeout is 4.5 s after one round trip of 1.5 s. So a timeout now also waits for TCP's
+upper estimate of that connection's round trip.
+
 ## What remains
 - An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.
 - A request can now be answered although it arrived more than a timeout after its write: 4.3 s was seen under a delay of 1.5 s,

@@ -88,7 +88,9 @@ No CPU gain is established. The first row also delayed the handshake's last ackn
 removed: it let more half-open connections past a full accept queue, and Python's server then took twice as long and lost requests.
 
 A 4 KB HPACK table holds about six tokens, and each write has one request per pod, so a batch sent most tokens once per write.
-Reversing the order begins each write with the tokens that are still indexed.
+Reversing the order begins each write with the tokens that are still indexed. Ending a write before it evicts them cut 442 bytes to 334 at a
+flush interval of 20 ms, but the extra writes cost what the tunnel would save (11.4-11.5 µs, then 11.6-11.8, in the two undisturbed
+pairs of three). That was not kept.
 
 **Where HTTP/1.1 spends its time.** Replacing connections is 30%, about 200 µs each, because 6% of the requests meet a failing pod and
 HTTP/1.1 cannot cancel a request otherwise. System calls are about 45% in all. Replacing Netty's channels and decoder with bare sockets

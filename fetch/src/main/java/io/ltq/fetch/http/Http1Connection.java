@@ -102,9 +102,15 @@ final class Http1Connection extends Connection {
 
     @Override
     boolean verifyRoundTrip(long sinceNanos) {
-        boolean verified = pool.roundTrips.hasRoundTripSince(sinceNanos)
-                || !(channel instanceof EpollSocketChannel socket)
-                || TcpLiveness.hasRecentAcknowledgement(socket);
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            return true;
+        }
+        // After slow round trips the server's TCP repeats a lost response late, which neither kind of evidence shows.
+        if (client.clock.getNanos() < sinceNanos + TcpLiveness.getMaxRoundTripNanos(socket)) {
+            return false;
+        }
+        boolean verified =
+                pool.roundTrips.hasRoundTripSince(sinceNanos) || TcpLiveness.hasRecentAcknowledgement(socket);
         setProbing(!verified);
         return verified;
     }
