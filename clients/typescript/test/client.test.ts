@@ -47,6 +47,26 @@ test("doubles the response timeout until a slow node responds", async (context) 
   assert.equal((await client.getStatus("q1")).id, "q1");
 });
 
+for (const [outageMs, expectedMinDelayMs] of [
+  [0, 100],
+  [4000, 1000],
+  [20_000, 2000],
+] as const) {
+  test(`backs off for at least ${expectedMinDelayMs} ms after an outage of ${outageMs} ms`, async (context) => {
+    const delaysMs: number[] = [];
+    context.mock.method(performance, "now", () => delaysMs.length * outageMs);
+    const node = await startMockNode(context, (response) => response.destroy());
+    const controller = new AbortController();
+    const onRetry = (_cause: LtqError, delayMs: number) => {
+      if (delaysMs.push(delayMs) === 2) controller.abort();
+    };
+    const status = new LtqClient({ servers: [node.url] }).getStatus("q1", { signal: controller.signal, onRetry });
+    await assert.rejects(status, { name: "AbortError" });
+    const jitterFactor = (delaysMs[1] ?? 0) / expectedMinDelayMs;
+    assert.ok(jitterFactor >= 1 && jitterFactor < 1.5, `delays in ms: ${delaysMs.join(", ")}`);
+  });
+}
+
 test("refreshes a rejected token only once", async (context) => {
   const node = await startMockNode(context, respondWithProblem(401, "invalid_token"));
   const client = new LtqClient({ servers: [node.url], getToken: ({ refresh }) => (refresh ? "new" : "old") });

@@ -51,8 +51,8 @@ import org.slf4j.LoggerFactory;
  * One member of a cluster: creates its parts, connects them, and stops them in order.
  *
  * <p>Queries run on other event loops than the connections to pods and peers; see journal/thread-layout.md.
- * The API, token verification, query
- * compilation and the parsing of large documents have their own threads, so that none of them waits for another.
+ * The API, token verification, query compilation and the parsing of large documents have their own threads, so that none
+ * of them waits for another.
  */
 final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -209,7 +209,6 @@ final class Node implements AutoCloseable {
     }
 
     private EventLoopGroup createEventLoops(int loopCount, String threadName) {
-
         EventLoopGroup group = Transports.createEventLoopGroup(loopCount, threadName);
         resources.<AutoCloseable>addResource(
                 () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());

@@ -196,7 +196,7 @@ final class RetryingTransport {
     }
 
     /** Retries quickly for as long as a takeover lasts, and then ever more slowly, since the cause may be overload. */
-    private static long computeBackoffMillis(int failureCount, long outageNanos) {
+    static long computeBackoffMillis(int failureCount, long outageNanos) {
         long earlyMillis = Math.min(failureCount * BACKOFF_STEP_MILLIS, EARLY_BACKOFF_MILLIS);
         long lateMillis = Math.min(TimeUnit.NANOSECONDS.toMillis(outageNanos) / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MILLIS);
         return addJitter(Math.max(earlyMillis, lateMillis));

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -39,6 +38,7 @@ import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 
 /** A ZooKeeper server and log stores with real bookies in this JVM, on a clock that a test can advance. */
 final class LogCluster implements AutoCloseable {
@@ -243,9 +243,10 @@ final class LogCluster implements AutoCloseable {
 
     /** Repeats a claim while it is {@code unavailable}, as it is until restarted bookies have compared their copies. */
     WritableLog awaitClaim(String nodeId, String queryId) {
-        AtomicReference<WritableLog> claimed = new AtomicReference<>();
-        waitUntil(() -> claimed.compareAndSet(null, claimLog(nodeId, queryId)));
-        return claimed.get();
+        return createPoller()
+                .ignoreExceptionsMatching(
+                        e -> e.getCause() instanceof LtqException cause && cause.getCode() == ErrorCode.UNAVAILABLE)
+                .until(() -> claimLog(nodeId, queryId), claimed -> true);
     }
 
     /** Closes the first ledger of a query whose log is closed, and waits until all its copies are complete. */
@@ -285,13 +286,15 @@ final class LogCluster implements AutoCloseable {
 
     /** Polls {@code condition}; a failed future counts as false. */
     static void waitUntil(Callable<Boolean> condition) {
-        Awaitility.await()
+        createPoller().ignoreException(CompletionException.class).until(condition);
+    }
+
+    private static ConditionFactory createPoller() {
+        return Awaitility.await()
                 .atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
                 .pollInterval(Duration.ofMillis(50))
-                .dontCatchUncaughtExceptions()
-                .ignoreException(CompletionException.class)
-                .until(condition);
+                .dontCatchUncaughtExceptions();
     }
 
     @Override

@@ -42,8 +42,7 @@ public final class PodLocator {
                 .toList();
         wildcardHostPatterns =
                 patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
-        // Only the paths of a named origin's patterns are matched. Sharing equal ones keeps them in the processor's
-        // cache.
+        // Only the paths of a named origin's patterns are matched. Sharing equal ones saves cache misses.
         Map<List<String>, List<UrlPattern>> patternsByPaths = new HashMap<>();
         for (UrlPattern pattern : patterns) {
             String origin = pattern.getOrigin();

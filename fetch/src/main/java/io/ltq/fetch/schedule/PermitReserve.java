@@ -71,8 +71,7 @@ final class PermitReserve {
         if (clock.getNanos() < pod.reservedUntilNanos) {
             return 0;
         }
-        // Unanswered requests keep their permits for seconds. One more now and then shows whether the pod has
-        // recovered.
+        // Unanswered requests keep their permits for seconds. A periodic probe shows whether the pod has recovered.
         boolean isProbeDue = !pod.openExchanges.isEmpty()
                 && clock.getNanos() - pod.lastSendNanos >= PermitLimiter.RELEASE_DELAY_NANOS;
         return isProbeDue ? permitCount : Math.min(permitCount, BACKGROUND_PERMIT_COUNT);

@@ -34,9 +34,9 @@ class AdmissionPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.5,0", "0,0.95"})
-    void refusesOnLagOrMemoryUnlessNoQueryRuns(double lagSeconds, double memoryUtilization) {
-        IntStream.range(0, 9)
+    @CsvSource({"0.5,0,9", "0,0.95,1"})
+    void refusesOnLagOrMemoryUnlessNoQueryRuns(double lagSeconds, double memoryUtilization, int sampleCount) {
+        IntStream.range(0, sampleCount)
                 .forEach(
                         index -> policy.recordSample(new LoadSample(0.1, 1, lagSeconds, memoryUtilization), List.of()));
         Ticket ticket = tryAdmitQuery("alice");

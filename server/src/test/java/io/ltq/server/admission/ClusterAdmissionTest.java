@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The policies of a whole cluster in a closed loop with its load, on a simulated clock and with a fixed seed. */
 class ClusterAdmissionTest {
+    /** Half the default delay, at which the simulated queries keep {@link #MAX_LATENCY_RATIO} under overload. */
     private static final AdmissionTargets TARGETS = new AdmissionTargets(0.9, Duration.ofMillis(10));
 
     /** The queries per second at which the sixty nodes reach the target delay. */
@@ -42,6 +45,19 @@ class ClusterAdmissionTest {
         assertThat(client.getAcceptedRate()).isGreaterThan(0.95 * CAPACITY);
         assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
         assertThat(client.refusedAfterForwardingCount).isLessThan((client.submittedCount - client.acceptedCount) / 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "3, 10", "6, 10", "60, 2"})
+    void defaultTargetsKeepThroughputAndBoundLatencyUnderOverload(int nodeCount, int load) {
+        SimulatedCluster cluster = new SimulatedCluster(
+                AdmissionTargets.DEFAULT,
+                DoubleStream.generate(() -> 1).limit(nodeCount).toArray());
+
+        SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
+
+        assertThat(client.getAcceptedRate()).isGreaterThan(nodeCount * NODE_CAPACITY);
+        assertThat(client.getP99LatencyRatio()).isLessThan(2);
     }
 
     @ParameterizedTest

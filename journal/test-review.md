@@ -1,0 +1,53 @@
+# The tests that changed after 0.1.0
+
+A test that changes together with the code can hide a regression. So a model that wrote none of the changes compared each
+modified or deleted test with its version in 0.1.0:
+
+```sh
+git diff --diff-filter=MD b6aaae6 -- '*src/test*' clients
+```
+
+Changes that only add cases or follow a new signature are not listed.
+
+## Weaker, and restored
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `DiskFaultTest`, `ProcessFaultTest` | A claim after a restart was repeated after any failure. Only `unavailable` is [specified](../docs/query-log.md#restarted-bookies); a client gives up at a transient `query_not_found` | `awaitClaim` repeats only `unavailable`. The records are compared as before |
+| `AdmissionPolicyTest.refusesOnLagOrMemoryUnlessNoQueryRuns` | It took nine samples in both cases, although only delay is filtered | Memory refuses after one sample again |
+| The overload simulations, now in `ClusterAdmissionTest` | None ran with the default targets, and none overloaded three or six nodes | `defaultTargetsKeepThroughputAndBoundLatencyUnderOverload` |
+
+The other simulations use a target delay of 10 ms and require a p99 latency ratio below 1.5. The default of 20 ms does not
+always meet that in the model, so the added test requires a ratio below 2:
+
+| Nodes | At twice the capacity | At ten times |
+| --- | --- | --- |
+| 1 (not in the test) | 2.36 | 2.26 |
+| 3 | 1.72 | 1.82 |
+| 6 | 1.63 | 1.58 |
+| 60 | 1.57 | 1.44 |
+
+## Looser, following a documented change of behavior
+
+| Test | Change | Cause |
+| --- | --- | --- |
+| `PartitionDetectorTest` | An isolated node abandons its queries after 5 s, not 2 s. The value is still exact | [Query log faults](../docs/query-log.md#faults) |
+| `MembershipProtocolTest`, failover | Three permits return up to 250 ms sooner, and the others 3 s later. Both stages are asserted | The [arrival bound](../docs/cluster.md#what-the-pod-limit-assumes) is 3 s, not 0.5 s |
+| `MembershipProtocolTest`, join and drain | Below half rate for 225 ms, not 150 ms; longer waits for permits | Still one renewal interval plus 25 ms, with a lease of 800 ms |
+| `SimulatedSender` | At most seven requests in transit by default, but each for up to 3 s | `StandbyPermitTest` holds the real limiter to the same contract |
+| Two tests of standby nodes | Deleted | A successor holds no permit in advance any more |
+| `OverloadCompensatorTest` | Deleted, with the cap of two timeouts on a deadline's extension | [Deadlines](../docs/admission.md#deadlines) now slow down but never stop; see `OverloadClockTest` and `RegulatedSessionTest` |
+| The burst at one node | Up to 3.5 s of work, not 3 s | A single node's bucket is 3 s, not 2.25 s |
+| `EntryVerifier`, which the fault tests use | A request may arrive 15 s later, but never after its query's end | [Fetch timeouts](../docs/fetching.md#failures) exclude network delay |
+
+## As strict or stricter
+
+| Test | Why |
+| --- | --- |
+| `TraversalBudgetTest.hubQueriesTakeTurnsWithoutLosingTime` | It required one query to hold half the memory. It now requires that only one has rows, and bounds each other's memory. The time limits are the same |
+| `RetentionTest` | It advances the cluster clock to the same two instants, before and after the retention period |
+| `QueryRoutingTest` | A lost node's query must now expire on time. The new poll waits for admission's next sample of its peers; the executor is asserted as before |
+| `RandomFaultTest` | Same seeds and faults. A settled cluster must have all ten permits; three seeds in four still use the default standby permits |
+| `LoadReportTest` | The choice of a peer moved to `ClusterAdmissionTest.runsFewerQueriesOnASlowMachine` |
+| `PodLimitTest`, `SharingTest` | Only new cases |
+| The system fault tests | They run with the default timeouts, not twice those. One query of `IsolationTest` keeps its 20 s |
