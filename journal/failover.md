@@ -4,7 +4,9 @@
 
 A killed or paused node may add at most 5 s to the running queries, with a goal of 2 s. Every query has requests at
 every node, and 5% of pods never answer, so a query pays the failover time plus up to 3 s for a timeout that starts
-again. The failover therefore has 2 s. **The target is missed**: the slowest query of a run loses 5.2 to 6.9 s.
+again. The failover therefore has 2 s. **The target is missed**: the slowest query of a run loses 5 to 8 s.
+
+The next two sections describe version 0.1.0. [Permits in stages](#permits-in-stages) replaced its wait and its standby node.
 
 ## Failover time
 
@@ -54,6 +56,43 @@ listed three working documents as `pod_unavailable`. The pod limit held in all t
 The expectation was that standby permits would gain the 1.6 s that the simulation shows. They gain nothing measurable.
 The likely reason is that a request to a stalled pod occupies its permit for 4.5 s, so any visit of more than three
 requests waits for the full handover anyway. They would cost every pod 30% of its rate, so they are off by default.
+
+## Permits in stages
+
+An arrival bound of 500 ms [broke the pod limit](pod-permits.md#delayed-requests-of-a-former-owner). With 3 s, waiting takes 4.8 s.
+Standby permits now limit the owner's unanswered requests instead of its rate, and go to whichever node succeeds it. Three
+related changes were not measured alone:
+
+- While the first three requests to a pod are unanswered, its queue does not use the later permits. A stalled pod thus costs
+  one timeout instead of two.
+- The lease is 800 ms. Sixty simulated nodes that each stall for 500 ms every 2 s keep it, and renewals fall from 8 to 5 a second.
+- A killed node is removed after three missed renewals, before its lease ends.
+
+Six node processes with `--shards-per-origin 8` on 8 reserved cores, the machine's other cores busy; 6 homepages a second of about
+860 documents. Each run paused one node for 8 s and killed another. Alternating runs, three with standby permits and two
+without. End minus floor in seconds, as median, p90 and maximum, for the queries running at the fault:
+
+| Queries | Standby permits | Kill | Pause |
+| --- | --- | --- | --- |
+| On other nodes (41 to 83) | 0 | 5.0, 6.8, 8.6 | 4.9, 6.3, 7.8 |
+| | 3 | 2.5, 4.0, 6.0 | 2.2, 4.2, 5.2 |
+| Resumed (8 to 14) | 0 | 6.4, 8.3, 10.9 | 7.4, 8.6, 8.6 |
+| | 3 | 4.6, 8.2, 8.2 | 4.5, 6.9, 6.9 |
+
+One earlier run of version 0.1.0, without origin shards, gave 2.3, 3.7, 3.8 for a kill and 3.0, 4.7, 4.9 for a pause on other
+nodes, and at most 5.5 for resumed queries. So the stages keep the median under the longer bound, but the slowest queries
+are slower. One run with 5 standby permits had medians 0.2 s lower than with 3, which is within the noise.
+
+With origin shards, a lost node of 60 also displaces 10 to 21 of 512 shards between live nodes. Mean seconds from the fault to
+the first and to the later permits, for 10 seeds on the simulated clock:
+
+| Shards | Kill | Pause |
+| --- | --- | --- |
+| Of the lost node | 2.0, 5.0 | 2.0, 5.0 |
+| Displaced, and served until the removal | 2.0, 5.0 | 3.1, 6.1 |
+
+Keeping the lost node in the assignment would avoid the displacement. That was not built: it gains time only after a pause, and
+nodes of version 0.1.0 would compute other owners.
 
 ## What is left
 

@@ -30,8 +30,8 @@ commit also has the work of [executor-cost.md](executor-cost.md) and [peer-trans
 
 ## Costs
 With the cap, a lost node also displaces a few shards between live nodes. On the simulated clock, with half of the pods in
-origin shards, the pause after a kill grew from about 2.0 to 2.4 s, and after a paused owner to 3.4 s. Standby permits lose their
-effect, because the standby is no longer always the successor.
+origin shards, the pause after a kill grew from about 2.0 to 2.4 s, and after a paused owner to 3.4 s. [failover.md](failover.md) has the
+figures for permits that return in stages.
 
 The option is off by default, because a provider with half of all pods would put half of the load on 8 nodes. Weights per
 origin would lift that restriction.

@@ -11,7 +11,7 @@ buffer, in the kernel's send buffer or for a retransmission.
    streams. It remains the fallback where epoll is not available.
 2. Let the kernel bound it with `TCP_USER_TIMEOUT` (300 ms from the first retransmission), and reset only connections
    whose last write the socket did not fully accept. Chosen. The price is that a path which acknowledges nothing for half
-   a second loses its connections; their requests are retried with new permits.
+   a second loses its connections; their requests are retried with new permits. The timeout has since grown to 2 s.
 
 `SO_LINGER` is 0 on every connection, so a close or the death of the process discards unsent bytes too.
 
@@ -49,8 +49,26 @@ same load ran while two nodes in turn had all their packets delayed, by 1.5 s an
 | Coverage, five manifests | 17% | 33% |
 
 So long delays do break the limit, and **the change does not restore it**. A delayed node also loses its lease, and its
-successor still waits only 500 ms for stray requests, which is the likely remaining cause. Closing that gap means a longer
-pause after every crash.
+successor still waits only 500 ms for stray requests, which is the likely remaining cause. The next section closes that gap.
 
-The coverage is a second open problem: neither cluster had recovered 10 s after the last delay. Resetting thousands of
+The coverage was a second problem: neither cluster had recovered 10 s after the last delay. Resetting thousands of
 connections at once and reopening them probably keeps the network congested.
+
+## Delayed requests of a former owner
+`PacketDelayTest` delays one node's packets by 2 s in a user-space relay: first all of them, then only those to the pods while
+the node is paused, and again while it is killed. With the successor's wait of 500 ms, 66 requests exceeded the limit over
+HTTP/1.1 and 21 over HTTP/2. On the simulated clock, transit times of 3 s failed the first seed.
+
+| Option | Successor's permits after the last renewal | Verdict |
+| --- | --- | --- |
+| Wait 3 s for stray requests | None until 4.8 s | Safe, but a stalled pod's second timeout then ends after 7.8 s. Available as `--standby-permits 0` |
+| Wait 500 ms if the old owner's kernel answers a probe, else 3 s | All at 2.3 s after a kill or pause | Not built. A probe shows that the path to a peer is empty, not the path to the pod, so two of the three cases above would remain |
+| Limit each owner to 7 unanswered requests per pod | 3 at 1.8 s, the rest at 4.8 s | Chosen. The first three need no bound on the delay |
+
+An answered request has arrived, so only unanswered ones can arrive after the lease. Limiting those leaves the rate at 10 a
+second, and delays only the 8th to 10th request of a burst, until the first responses. A visit in the reference world
+requests five posts at once.
+
+With this change the test had no excess request in three runs of each protocol, and 1,500 seeds of `RandomFaultTest` with
+delays of up to 3 s passed. A longer bound is not free: each further second postpones the full permits and a node's start by
+one second, and lengthens a handover by two.
