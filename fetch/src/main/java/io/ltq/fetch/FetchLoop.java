@@ -15,6 +15,7 @@ import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -42,6 +43,14 @@ final class FetchLoop implements SchedulerHost {
      */
     private static final long ACCEPT_WINDOW_NANOS = RunningClock.MAX_TICK_NANOS;
 
+    /**
+     * The shares of a tick's period for accepting background requests, which is about a fifth of their total cost. They make
+     * a backlog wait here, where other requests pass it, instead of in the sockets. See journal/thread-layout.md.
+     */
+    private static final double BACKGROUND_SHARE = 0.5;
+
+    private static final double SATURATED_BACKGROUND_SHARE = 0.2;
+
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
     private final EventLoop eventLoop;
@@ -52,11 +61,13 @@ final class FetchLoop implements SchedulerHost {
     private final DominantOrigins dominantOrigins = new DominantOrigins();
 
     private final Queue<List<Waiter>> inbox = new ConcurrentLinkedQueue<>();
+    private final Queue<Waiter> backgroundWaiters = new ArrayDeque<>();
     private final List<Waiter> batch = new ArrayList<>();
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
     private volatile boolean batching;
     private long acceptUntilNanos;
+    private long nextTickNanos;
     private boolean closed;
 
     /** The parts that all loops of a fetcher share. */
@@ -174,13 +185,32 @@ final class FetchLoop implements SchedulerHost {
 
     private void drainInbox() {
         for (List<Waiter> waiters; isAccepting() && (waiters = inbox.poll()) != null; ) {
-            batch.addAll(waiters);
-            if (batch.size() >= PREFETCH_BATCH_SIZE) {
-                acceptBatch();
-                clock.updateTime();
+            for (Waiter waiter : waiters) {
+                if (batching && waiter.isBackground()) {
+                    backgroundWaiters.add(waiter);
+                } else {
+                    addToBatch(waiter);
+                }
             }
         }
         acceptBatch();
+    }
+
+    private void acceptBackgroundWaiters(long budgetNanos) {
+        clock.updateTime();
+        long deadlineNanos = clock.getMonotonicNanos() + budgetNanos;
+        while (!backgroundWaiters.isEmpty() && clock.getMonotonicNanos() - deadlineNanos < 0) {
+            addToBatch(backgroundWaiters.remove());
+        }
+        acceptBatch();
+    }
+
+    private void addToBatch(Waiter waiter) {
+        batch.add(waiter);
+        if (batch.size() == PREFETCH_BATCH_SIZE) {
+            acceptBatch();
+            clock.updateTime();
+        }
     }
 
     private void acceptBatch() {
@@ -232,12 +262,15 @@ final class FetchLoop implements SchedulerHost {
         long flushIntervalNanos = demand >= FULL_BATCHING_DEMAND ? maxFlushIntervalNanos : maxFlushIntervalNanos / 2;
         long periodNanos = batching ? flushIntervalNanos : unbatchedPeriodNanos;
         clock.beginTick();
-        eventLoop.schedule(
-                this::runTick, periodNanos - Math.floorMod(clock.getMonotonicNanos(), periodNanos), NANOSECONDS);
+        long nowNanos = clock.getMonotonicNanos();
+        boolean saturated = nowNanos - nextTickNanos > periodNanos / 2;
+        nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
+        eventLoop.schedule(this::runTick, nextTickNanos - nowNanos, NANOSECONDS);
         scheduler.runTimers();
         clock.updateTime();
         acceptUntilNanos = clock.getMonotonicNanos() + ACCEPT_WINDOW_NANOS;
         drainInbox();
+        acceptBackgroundWaiters((long) (periodNanos * (saturated ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE)));
         client.maintainConnections();
         client.sendRequests(true);
     }

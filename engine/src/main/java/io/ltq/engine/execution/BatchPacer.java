@@ -13,7 +13,7 @@ final class BatchPacer {
     /** With fewer open requests, a batch would be small, and the last hops of the query would pay for it. */
     static final int MIN_OPEN_REQUESTS = 64;
 
-    private static final long MAX_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long MAX_COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int AGE_PER_RESPONSE_DELAY = 64;
     private static final int AGE_PER_COMMIT_DELAY = 24;

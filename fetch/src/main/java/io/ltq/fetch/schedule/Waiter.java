@@ -61,6 +61,10 @@ public final class Waiter {
         return priority == FetchPriority.URGENT;
     }
 
+    public boolean isBackground() {
+        return priority == FetchPriority.BACKGROUND;
+    }
+
     public void setRequestedIri(String iri) {
         hasRequestedSpelling = iri.equals(url.text());
     }
