@@ -17,7 +17,7 @@ final class QueryTemplate {
 
     private static final int LARGE_DOCUMENT_COUNT = 10_000;
 
-    /** A query that has not fanned out in this time, with CPU to spare, is small and waits for a slow pod. */
+    /** A query that has not fanned out in this time, with CPU to spare, waits for a slow pod or computes. */
     private static final double OBSERVATION_SECONDS = 2;
 
     /** The mean covers smaller deviations. Charging those at once, and refunding others at their end, overcharges. */
@@ -83,6 +83,9 @@ final class QueryTemplate {
         if (fannedOut && endedQueryCount == 0) {
             expectedDocumentCount =
                     Math.max(expectedDocumentCount, Math.max(LARGE_DOCUMENT_COUNT, usage.getKnownCount()));
+        }
+        if (sizeObserved && endedQueryCount == 0) {
+            // Further instances no longer wait, and each that is admitted postpones the end of the first.
             expectedComputation = Math.max(expectedComputation, usage.getComputation());
         }
     }

@@ -61,6 +61,18 @@ class AdmissionPolicyTest {
                 .isEqualTo(expectedAllAdmitted);
     }
 
+    @Test
+    void limitsABurstOfANewTemplateWhoseFirstQueryStillComputes() {
+        Ticket ticket = policy.admitQuery(createSubmission("first"));
+        IntStream.range(0, 25).forEach(index -> policy.recordSample(new LoadSample(0.1, 0.5, 0, 0), List.of()));
+        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, 1_000_000_000));
+
+        long admittedCount = IntStream.range(0, 1000)
+                .filter(index -> tryAdmitQuery("later-" + index) != null)
+                .count();
+        assertThat(admittedCount).isBetween(1L, 10L);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1000, 1000", "250, 10, 25"})
     void limitsABurstOfSmallQueriesByTheirCpuTime(long cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
