@@ -13,7 +13,7 @@ import io.ltq.fetch.schedule.PodRequest.State;
 final class RequestDispatcher {
     private static final long AUTHORITY_POLL_NANOS = MILLISECONDS.toNanos(25);
     /** With fewer permits than this, a queue is held up by a handover rather than by the pod limit. */
-    private static final int MIN_REGULAR_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
+    private static final int MIN_REGULAR_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2 + 1;
 
     /** A background queue up to this length is serviced with each new request, while it is in the processor's cache. */
     private static final int MAX_EAGER_QUEUE_LENGTH = 16;
@@ -124,7 +124,7 @@ final class RequestDispatcher {
                     .forEach(request -> request.forEachWaiter(
                             waiter -> waiter.setFaultDelayed(faultDelayed, clock.getMonotonicNanos())));
         }
-        if (permitCount <= MIN_REGULAR_PERMIT_COUNT) {
+        if (permitCount < MIN_REGULAR_PERMIT_COUNT) {
             // An excess during a handover is no evidence of a sustained one.
             pod.overloadLevel = 0;
         }

@@ -160,6 +160,17 @@ class PodLimitTest {
     }
 
     @Test
+    void countsWaitForHalfThePermitsAsFaultDelay() {
+        pods.permitCount = 5;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 45);
+        pods.runFor(12_000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(NANOSECONDS.toMillis(demands.get(44).requester.getFaultDelayNanos(pods.getNanos())))
+                .isBetween(8000L, 10_000L);
+    }
+
+    @Test
     void returnsOnlyUnsentRequestsOfMovedShard() {
         List<Demand> demands = pods.requestDocuments("alice", "/pod/", 15);
         pods.runFor(10);
