@@ -142,7 +142,9 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), intervalSeconds);
         memoryUtilization = sample.memoryUtilization();
         delay.addSample(sample.delaySeconds());
-        running.advanceClock(intervalSeconds, utilization.getMean() >= targets.utilization());
+        running.advanceClock(
+                intervalSeconds,
+                utilization.getMean() >= targets.utilization() || delay.getDelaySeconds() >= targets.getDelaySeconds());
 
         cluster = new ClusterLoad(createReport(), peerReports);
         rateController.recordLoad(intervalSeconds, cluster);
