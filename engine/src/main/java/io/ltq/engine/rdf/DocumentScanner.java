@@ -41,7 +41,7 @@ final class DocumentScanner {
             if (documentSyntax == RdfSyntax.TURTLE || documentSyntax == RdfSyntax.N_TRIPLES) {
                 turtleParser.parseBody(document.url(), body);
             } else {
-                new JenaParser(collector, contexts).parseBody(document.url(), documentSyntax, body);
+                new JenaParser(collector, contexts, documentSyntax).parseBody(document.url(), body);
             }
             return ParseResult.PARSED;
         } catch (ParseAbortedException e) {

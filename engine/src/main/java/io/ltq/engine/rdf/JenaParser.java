@@ -31,6 +31,7 @@ final class JenaParser extends StreamRDFBase {
         BoundedTypeMapper.installGlobally();
     }
 
+    private final RdfSyntax syntax;
     private final TripleCollector collector;
     private final JsonLdContexts contexts;
     private final Map<Node, byte[]> blankNodeEncodings = new HashMap<>();
@@ -38,19 +39,22 @@ final class JenaParser extends StreamRDFBase {
     /** Kept here because Jena replaces some exceptions of its callbacks with its own. */
     private @Nullable ParseResult abortResult;
 
-    JenaParser(TripleCollector collector, JsonLdContexts contexts) {
+    JenaParser(TripleCollector collector, JsonLdContexts contexts, RdfSyntax syntax) {
+        this.syntax = syntax;
         this.collector = collector;
         this.contexts = contexts;
     }
 
-    void parseBody(String url, RdfSyntax syntax, byte[] body) {
+    void parseBody(String url, byte[] body) {
         JsonLdOptions options = new JsonLdOptions((contextUrl, loaderOptions) -> loadContext(contextUrl));
         options.setTimeout(JSON_LD_TIMEOUT);
+        boolean isJsonLd = syntax == RdfSyntax.JSON_LD;
         try {
+            byte[] input = isJsonLd ? PercentEscaping.escapeJson(body) : body;
             RDFParser parser = RDFParser.source(
-                            BOMInputStream.builder().setByteArray(body).get())
+                            BOMInputStream.builder().setByteArray(input).get())
                     .forceLang(RDFLanguages.contentTypeToLang(syntax.getMediaType()))
-                    .base(url)
+                    .base(isJsonLd ? PercentEscaping.escapeText(url) : url)
                     .checking(false)
                     .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
                     .set(LangJSONLD11.JSONLD_OPTIONS, options)
@@ -93,7 +97,7 @@ final class JenaParser extends StreamRDFBase {
                 ? blankNodeEncodings.computeIfAbsent(node, unused -> encodeNextBlankNode())
                 : TermEncoding.encodeNode(node);
         collector.countExpandedBytes(encoded.length);
-        return encoded;
+        return syntax == RdfSyntax.JSON_LD && !node.isBlank() ? PercentEscaping.unescapeTerm(encoded) : encoded;
     }
 
     private byte[] encodeNextBlankNode() {
@@ -103,7 +107,7 @@ final class JenaParser extends StreamRDFBase {
     }
 
     private Document loadContext(URI contextUrl) throws JsonLdError {
-        String url = contextUrl.toString().split("#", 2)[0];
+        String url = PercentEscaping.unescapeText(contextUrl.toString()).split("#", 2)[0];
         byte[] body = contexts.findBody(url);
         if (body == null) {
             if ("http".equalsIgnoreCase(contextUrl.getScheme()) || "https".equalsIgnoreCase(contextUrl.getScheme())) {
@@ -111,8 +115,12 @@ final class JenaParser extends StreamRDFBase {
             }
             throw new JsonLdError(JsonLdErrorCode.LOADING_REMOTE_CONTEXT_FAILED, "cannot load the context " + url);
         }
-        Document context = JsonDocument.of(new ByteArrayInputStream(body));
-        context.setDocumentUrl(contextUrl);
-        return context;
+        try {
+            Document context = JsonDocument.of(new ByteArrayInputStream(PercentEscaping.escapeJson(body)));
+            context.setDocumentUrl(contextUrl);
+            return context;
+        } catch (IOException e) {
+            throw new JsonLdError(JsonLdErrorCode.LOADING_REMOTE_CONTEXT_FAILED, e);
+        }
     }
 }

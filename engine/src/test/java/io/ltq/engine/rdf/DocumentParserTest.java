@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentParserTest {
     private static final String TRIPLE = "_:a <https://vocabulary.example/name> \"Zoë\"";
@@ -105,6 +106,31 @@ class DocumentParserTest {
                 "https://pod.example/context",
                 "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}".getBytes(UTF_8));
         ParsedGraph.parseSource(source, contexts::get).assertIsomorphicTo(EXPECTED, "with context");
+    }
+
+    @Test
+    void keepsPercentEncodingInRelativeIrisOfJsonLd() {
+        String url = "https://pod.example/my%20notes/caf%C3%A9?a=%26";
+        String json = """
+                {"@context": "c%201", "@id": "#it", "link": {"@id": "a\\u00252Fb$1#%41"},
+                 "urn:%41": ["$1 or 5% of $$0 🧪", 12]}
+                """;
+        Map<String, byte[]> contexts = Map.of(
+                "https://pod.example/my%20notes/c%201", "{\"@context\": {\"@vocab\": \"urn:$1%20\"}}".getBytes(UTF_8));
+        Graph expected = ParsedGraph.parseWithJena(
+                "BASE <" + url + "> <#it> <urn:$1%20link> <a%2Fb$1#%41> ; <urn:%41> '$1 or 5% of $$0 🧪', 12 .",
+                Lang.TURTLE);
+
+        ParsedGraph.parseSource(new SourceDocument(url, "application/ld+json", json.getBytes(UTF_8)), contexts::get)
+                .assertIsomorphicTo(expected, json);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n{\"urn:b\": 2}", "}", "</html>"})
+    void refusesContentAfterJsonLd(String suffix) {
+        assertThat(ParsedGraph.parseText("application/ld+json", "{\"urn:a\": 1}" + suffix)
+                        .result())
+                .isInstanceOf(ParseResult.Malformed.class);
     }
 
     @Test
