@@ -2,12 +2,17 @@ package io.ltq.fetch;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The counters of one event loop. Only that loop writes them, so an increment needs no atomic instruction. */
+/** The counters of one event loop. Only that loop calls {@link #addCount}, which therefore needs no atomic instruction. */
 public final class FetchCounters {
     private final AtomicLongArray counts = new AtomicLongArray(FetchCounter.values().length);
 
     public void addCount(FetchCounter counter, long amount) {
         counts.setRelease(counter.ordinal(), counts.getPlain(counter.ordinal()) + amount);
+    }
+
+    /** Increments {@link FetchCounter#DOCUMENTS_REQUESTED}, which must not be passed to {@link #addCount}. Thread-safe. */
+    void addRequestedDocuments(int count) {
+        counts.addAndGet(FetchCounter.DOCUMENTS_REQUESTED.ordinal(), count);
     }
 
     /** Thread-safe. */

@@ -98,8 +98,13 @@ final class FetchLoop implements SchedulerHost {
         eventLoop.execute(this::runTick);
     }
 
-    /** Takes new requests of a session. Thread-safe. */
+    /** Takes new requests. They count as open at once, so that backpressure covers this loop's backlog. Thread-safe. */
     void submitWaiters(List<Waiter> waiters) {
+        int newCount = 0;
+        for (int index = 0; index < waiters.size(); index++) {
+            newCount += waiters.get(index).markCounted() ? 1 : 0;
+        }
+        counters.addRequestedDocuments(newCount);
         inbox.add(waiters);
         if (!batching) {
             scheduleWork();
@@ -223,9 +228,6 @@ final class FetchLoop implements SchedulerHost {
     }
 
     private void acceptWaiter(Waiter waiter) {
-        if (waiter.markCounted()) {
-            counters.addCount(FetchCounter.DOCUMENTS_REQUESTED, 1);
-        }
         if (waiter.updateLocation(router.getLocator())) {
             getHomeLoop(waiter).resubmitWaiter(waiter);
             return;
