@@ -56,6 +56,8 @@ final class JenaParser extends StreamRDFBase {
                     .forceLang(RDFLanguages.contentTypeToLang(syntax.getMediaType()))
                     .base(isJsonLd ? PercentEscaping.escapeText(url) : url)
                     .checking(false)
+                    // Otherwise Jena accepts a last statement that is cut off before its dot.
+                    .strict(syntax == RdfSyntax.TRIG)
                     .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
                     .set(LangJSONLD11.JSONLD_OPTIONS, options)
                     .build();

@@ -134,6 +134,14 @@ class DocumentParserTest {
     }
 
     @Test
+    void refusesTrigThatEndsWithinAStatement() {
+        String text = "@prefix : <#> . PREFIX p: <urn:> :g { :a :b (1) } GRAPH [] { [ :b 1 ] } [ :b 2 ] . :a p:b 12";
+        assertThat(ParsedGraph.parseText("application/trig", text + "3 .").result())
+                .isEqualTo(ParseResult.PARSED);
+        assertThat(ParsedGraph.parseText("application/trig", text).result()).isInstanceOf(ParseResult.Malformed.class);
+    }
+
+    @Test
     void neverReadsLocalFiles(@TempDir Path directory) throws IOException {
         URI file = Files.writeString(directory.resolve("context.json"), "{\"@context\": {\"@vocab\": \"urn:secret:\"}}")
                 .toUri();
