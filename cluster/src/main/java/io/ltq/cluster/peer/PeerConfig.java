@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PeerConfig(
         String bindHost, int port, @Nullable ClusterCertificates certificates, Duration maxFlushInterval) {
-    public static final Duration DEFAULT_MAX_FLUSH_INTERVAL = Duration.ofMillis(20);
+    public static final Duration DEFAULT_MAX_FLUSH_INTERVAL = Duration.ofMillis(30);
 
     private static final int FLUSH_INTERVAL_LIMIT_MS = 100;
 
