@@ -19,9 +19,53 @@ this repository.
 - **Overload** rises to 500 queries a second within a 12 s burst, on eight cores. Nine in ten read eight documents and
   filter 117,649 solutions.
 
-It does not cover partitions, TLS, HTTP/2, DPoP, the `solid` rule, storage discovery or the end of retention.
+A second part was added after 0.1.0 and aimed at the code that had changed, so its author read parts of the source. It still
+judges only the records of clients and pods. It runs four nodes with `--retention 30s`, and pods over HTTP/1.1 and plain HTTP/2.
 
-## Findings
+| Scenario | Input |
+| --- | --- |
+| Random queries | 3,024 queries with nested `OPTIONAL`, `GRAPH`, `MINUS`, `EXISTS`, paths and variable predicates, against a direct implementation of the SPARQL algebra. Random documents in six syntaxes have relative IRIs, blank nodes, redirects, sizes around 64 KiB and malformed tails. Oxigraph's parsers confirm the generated triples |
+| Takeover | 270 such queries while executors are killed or paused and the documents change |
+| Shared parses | Equal bodies under different URLs, charsets and per-user JSON-LD contexts; 127 to 300 predicates; 60,000 triples |
+| Revocation | Ten changes of access or content, one visible only in a 304's headers, under enough load to cause refreshes |
+| Timeouts | Silent pods, stalled and endless bodies, origins that never read or are suspended |
+| Retention | Every node is polled until ended and resumed queries expire, with their executor killed. Then the disks are searched |
+| Handover | 24 saturated pods during pauses, a drain, a crash and a kill of all processes |
+| Audience | Nine `aud` values from an `https://` issuer |
+
+Neither part covers partitions, network delay, TLS toward pods, DPoP, the `solid` rule, storage discovery or a full peer request window.
+
+## Findings after 0.1.0
+
+The first four are fixed and have regression tests. All runs shared the machine with other load.
+
+**JSON-LD lost triples.** Titanium 1.7 decodes percent-encoding when it resolves a relative IRI. At the URL `a%20b`, `#it` became an
+invalid IRI, its triples were dropped, and the answer was `complete`. No option changes that. Replacing the
+library's class would depend on the class path's order, so `PercentEscaping` hides the percent signs instead, at the cost of one more pass over the body.
+
+**Two parsers accepted malformed tails:** content after a JSON value, and a TriG statement cut off before its dot.
+
+**A handover used up deadlines.** It had grown to 9 s at five permits, and only fewer than five counted as a fault. After a restart, two
+queries for 46 documents of one pod ended with `deadline`. Five permits now count too.
+
+**Admission took a costly template for a cheap one.** After 2 s without fan-out a template counted as small, although its
+first queries were still computing. Running queries now raise the predicted computation, and those 2 s pause while the delay exceeds
+its target. One run each of the overload burst:
+
+| | Cores | Joins accepted | Median duration | Longest |
+| --- | --- | --- | --- | --- |
+| Before | 24 | 863 | 32 s | 42 s |
+| Both changes | 24 | 839 | 6.8 s | 9.7 s |
+| The prediction alone | 8 | 225 | 4.3 s | 6.3 s |
+
+The machine was busier in the first run, in which one node accepted 490 joins within 6 s. The check's bound of 10 s now holds,
+but 0.1.0 answered the same burst on eight cores with a median of 0.5 s.
+
+**Open: the connect timeout ignores `fetchTimeoutMs`.** An HTTP/2 origin that accepts a connection and never sends its settings is `timeout`
+after 3 s, as documented, also if the query asks for 1 s. One connection attempt serves all queries. The check expects the query's
+timeout and still fails on this. Every other hang ended within 0.2 s of `fetchTimeoutMs`.
+
+## Findings in 0.1.0
 
 Three runs of about 8,600 queries each showed no wrong row, changed offset or leak. Eleven arrivals at one pod spanned
 at least 1,016 ms. The third run, after the fixes below, passed every check.
