@@ -51,7 +51,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: The cluster is close to the CPU utilization at which it refuses queries.
+              summary: The cluster is close to the CPU utilization or queueing delay at which it refuses queries.
 
   - interval: 1m
     input_series:
