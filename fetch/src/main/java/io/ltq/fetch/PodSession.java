@@ -66,6 +66,11 @@ final class PodSession implements FetchSession {
     }
 
     @Override
+    public void updateDeadline(long deadlineNanos) {
+        requester.setDeadlineNanos(deadlineNanos);
+    }
+
+    @Override
     public void close() {
         requester.closeSession();
     }

@@ -32,6 +32,7 @@ final class ClusterSession implements FetchSession {
     private final List<OpenRequest> unroutedRequests = new ArrayList<>();
 
     private volatile boolean closed;
+    private volatile long extensionNanos;
 
     // Guarded by this.
     private final FetchSession localSession;
@@ -64,7 +65,14 @@ final class ClusterSession implements FetchSession {
     @Override
     public long getFaultDelayNanos() {
         recordLocalDelay();
-        return getRecordedDelayNanos();
+        return faultDelay.getTotalNanos();
+    }
+
+    @Override
+    public synchronized void updateDeadline(long deadlineNanos) {
+        extensionNanos = deadlineNanos - context.deadlineNanos();
+        localSession.updateDeadline(deadlineNanos);
+        senders.forEach(sender -> sender.updateDeadline(this, deadlineNanos));
     }
 
     @Override
@@ -80,8 +88,9 @@ final class ClusterSession implements FetchSession {
         return id;
     }
 
-    long getRecordedDelayNanos() {
-        return faultDelay.getTotalNanos();
+    /** Returns the extension of the deadline, including fault delay that the query has not yet seen. */
+    long getExtensionNanos() {
+        return Math.max(extensionNanos, faultDelay.getTotalNanos());
     }
 
     FetchContext getContext() {

@@ -84,6 +84,10 @@ final class RequestSender {
         return window.getQueuedCount();
     }
 
+    void updateDeadline(ClusterSession session, long deadlineNanos) {
+        connection.sendMessage(output -> writeDeadline(output, session, deadlineNanos), false);
+    }
+
     void closeSession(ClusterSession session) {
         connection.sendMessage(output -> writeCloseSession(output, session), false);
     }
@@ -235,7 +239,7 @@ final class RequestSender {
         FetchCodec.writeContext(
                 output.writeLong(session.getId()),
                 session.getContext(),
-                session.getRecordedDelayNanos(),
+                session.getExtensionNanos(),
                 context.time().getNanos());
         Frames.endFrame(output, startIndex);
     }
@@ -246,6 +250,16 @@ final class RequestSender {
             int startIndex = Frames.beginFrame(output, Frames.USE_PREDICATES);
             FetchCodec.writePredicates(output, predicates);
             Frames.endFrame(output, startIndex);
+        }
+    }
+
+    private void writeDeadline(ByteBuf output, ClusterSession session, long deadlineNanos) {
+        if (announcedSessionIds.contains(session.getId())) {
+            Frames.writeFrame(
+                    output,
+                    Frames.DEADLINE,
+                    session.getId(),
+                    deadlineNanos - context.time().getNanos());
         }
     }
 

@@ -67,6 +67,11 @@ final class RequestServer {
         }
     }
 
+    void readDeadline(ByteBuf input) {
+        ServedSession session = sessions.get(input.readLong());
+        session.localSession.updateDeadline(context.time().getNanos() + input.readLong());
+    }
+
     void readCloseSession(ByteBuf input) {
         flushSessions();
         sessions.remove(input.readLong()).localSession.close();

@@ -202,6 +202,18 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void passesExtendedDeadlineToOwner() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+        sendRequest(session);
+
+        session.updateDeadline(System.nanoTime() + 100 * MINUTE_NANOS);
+
+        waitUntil(() -> !ownerPods.deadlineExtensions.isEmpty());
+        assertThat(ownerPods.deadlineExtensions.remove()).isBetween(95 * MINUTE_NANOS, 101 * MINUTE_NANOS);
+    }
+
+    @Test
     void cachesOnlyShareableDocumentsAndHonorsMaxAge() throws Exception {
         startNodes(null);
         ownerPods.requestHandler = request -> request.complete(createDocument(10, 0));

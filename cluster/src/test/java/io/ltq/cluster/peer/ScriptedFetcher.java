@@ -33,6 +33,7 @@ final class ScriptedFetcher implements LocalFetcher {
     volatile Consumer<Request> requestHandler = requests::add;
     volatile long faultDelayNanos;
     volatile long openRequestCount;
+    final BlockingQueue<Long> deadlineExtensions = new LinkedBlockingQueue<>();
 
     Request takeRequest() throws InterruptedException {
         Request request = requests.poll(PeerTestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
@@ -65,6 +66,11 @@ final class ScriptedFetcher implements LocalFetcher {
             @Override
             public long getFaultDelayNanos() {
                 return faultDelayNanos;
+            }
+
+            @Override
+            public void updateDeadline(long deadlineNanos) {
+                deadlineExtensions.add(deadlineNanos - context.deadlineNanos());
             }
 
             @Override

@@ -12,6 +12,7 @@ import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Moves one query's data from traversal through evaluation to the log, in bounded rounds. It holds all of the query's
@@ -19,6 +20,7 @@ import io.ltq.engine.traversal.graph.DocumentTable;
  */
 final class QueryPipeline {
     private static final int STEPS_PER_ROUND = 2048;
+    private static final long DEADLINE_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private enum Phase {
         /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
@@ -47,6 +49,7 @@ final class QueryPipeline {
     private boolean hasTraversedInSlice;
     private long baseDeadlineNanos;
     private long engineDelayNanos;
+    private long deadlineUpdatedAtNanos;
 
     QueryPipeline(EngineServices services, QueryContext context, LoggedQuery logged) {
         this.context = context;
@@ -208,6 +211,7 @@ final class QueryPipeline {
             throw new IllegalStateException("the rule does not reach every document that the log has pinned");
         }
         phase = Phase.TRAVERSING;
+        deadlineUpdatedAtNanos = timings.getNowNanos();
         baseDeadlineNanos = timings.getNowNanos() + context.getTimeoutNanos();
     }
 
@@ -239,9 +243,15 @@ final class QueryPipeline {
     }
 
     private boolean isPastDeadline() {
-        long overdueNanos = timings.getNowNanos() - baseDeadlineNanos;
-        if (overdueNanos >= engineDelayNanos) {
-            engineDelayNanos = traversal.getEngineDelayNanos();
+        long nowNanos = timings.getNowNanos();
+        long overdueNanos = nowNanos - baseDeadlineNanos;
+        if (overdueNanos >= engineDelayNanos || nowNanos - deadlineUpdatedAtNanos >= DEADLINE_UPDATE_INTERVAL_NANOS) {
+            deadlineUpdatedAtNanos = nowNanos;
+            long delayNanos = traversal.getEngineDelayNanos();
+            if (delayNanos != engineDelayNanos) {
+                engineDelayNanos = delayNanos;
+                traversal.updateDeadline(baseDeadlineNanos + delayNanos);
+            }
         }
         return overdueNanos >= engineDelayNanos;
     }

@@ -26,6 +26,9 @@ public interface FetchSession extends AutoCloseable {
      */
     long getFaultDelayNanos();
 
+    /** Replaces {@link FetchContext#deadlineNanos} after an extension, so that no request is shed for the earlier one. */
+    default void updateDeadline(long deadlineNanos) {}
+
     /** Withdraws the open requests. Results already under way may still reach the listener. */
     @Override
     void close();

@@ -170,6 +170,11 @@ public final class Traversal {
         return loader.getEngineDelayNanos();
     }
 
+    /** Tells the fetcher of an extended deadline. */
+    public void updateDeadline(long deadlineNanos) {
+        loader.updateDeadline(deadlineNanos);
+    }
+
     public long getStepCount() {
         return totalStepCount;
     }

@@ -103,6 +103,7 @@ class QueryLifeCycleTest {
                 simulation.runQuery(Simulation.createRequest(NAMES_QUERY).setTimeoutMs(1_000));
         assertThat(Simulation.summarizeManifest(query)).containsEntry("slow", expectedOutcome);
         assertThat(scheduler.getElapsedMillis()).isBetween(maxElapsedMillis - 3, maxElapsedMillis);
+        assertThat(web.getDeadlineExtension()).hasMillis(faultDelayMillis);
     }
 
     @ParameterizedTest

@@ -39,6 +39,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
     private long faultDelayNanos;
+    private long deadlineExtensionNanos;
     private IntToLongFunction throttle = knownUrlCount -> 0;
     private int openSessionCount;
 
@@ -89,6 +90,10 @@ public final class SimulatedWeb implements DocumentFetcher {
 
     public void setFaultDelay(Duration faultDelay) {
         faultDelayNanos = faultDelay.toNanos();
+    }
+
+    public Duration getDeadlineExtension() {
+        return Duration.ofNanos(deadlineExtensionNanos);
     }
 
     public List<String> getRequestedPaths() {
@@ -167,6 +172,11 @@ public final class SimulatedWeb implements DocumentFetcher {
         @Override
         public long reserveSlice(int knownUrlCount) {
             return throttle.applyAsLong(knownUrlCount);
+        }
+
+        @Override
+        public void updateDeadline(long deadlineNanos) {
+            deadlineExtensionNanos = deadlineNanos - context.deadlineNanos();
         }
 
         @Override

@@ -14,6 +14,7 @@ public final class Requester {
     final @Nullable IntConsumer returnListener;
 
     private volatile boolean closed;
+    private volatile long deadlineNanos;
     private volatile boolean wasFaultDelayed;
     private int faultDelayedCount;
     private long faultStartNanos;
@@ -29,6 +30,15 @@ public final class Requester {
         this.credential = credential;
         this.listener = listener;
         this.returnListener = returnListener;
+        deadlineNanos = context.deadlineNanos();
+    }
+
+    public void setDeadlineNanos(long deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
     }
 
     /** Withdraws all requests. The schedulers drop them when they next look at them. */

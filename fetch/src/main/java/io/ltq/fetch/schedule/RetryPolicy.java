@@ -86,7 +86,7 @@ final class RetryPolicy {
 
     /** Congestion is not the pod's failure, so it uses up no retry before the query's deadline. */
     private void retryAfterCongestion(Waiter waiter) {
-        if (scheduler.clock.getMonotonicNanos() - waiter.requester.context.deadlineNanos() < 0) {
+        if (scheduler.clock.getMonotonicNanos() - waiter.requester.getDeadlineNanos() < 0) {
             scheduler.counters.addCount(FetchCounter.RETRIES, 1);
             scheduler.outcomes.resubmitWaiter(waiter);
         } else {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One session's demand for one document. It belongs to one event loop at a time. */
 public final class Waiter {
-    /** A deadline is only a hint, and is stale after a fault elsewhere; a waiter is assumed to wait this long. */
+    /** A deadline is only a hint, and its extensions arrive late; a waiter is assumed to wait this long. */
     private static final long MIN_WAIT_NANOS = SECONDS.toNanos(4);
 
     final Requester requester;
@@ -107,7 +107,7 @@ public final class Waiter {
      * whole fault delay, which the pod did not cause.
      */
     long getMaxWaitNanos(int divisor, long nowNanos) {
-        return Math.max(MIN_WAIT_NANOS, requester.context.deadlineNanos() - joinedAtNanos) / divisor
+        return Math.max(MIN_WAIT_NANOS, requester.getDeadlineNanos() - joinedAtNanos) / divisor
                 + requester.getFaultDelayNanos(nowNanos);
     }
 

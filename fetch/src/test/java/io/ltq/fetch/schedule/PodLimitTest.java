@@ -270,6 +270,18 @@ class PodLimitTest {
     }
 
     @Test
+    void waitsForPauseWithinExtendedDeadline() {
+        pods.responder = arrival -> Reply.of(arrival.timeMs() == 0 ? 429 : 200, 10, "retry-after", "15");
+        Demand demand = pods.requestDocuments("alice", "/pod/", 1).get(0);
+
+        demand.requester.setDeadlineNanos(
+                pods.getNanos() + Duration.ofSeconds(30).toNanos());
+        pods.runFor(16_000);
+
+        assertThat(demand.isRead()).isTrue();
+    }
+
+    @Test
     void hedgesSlowRequestOnce() {
         SimulatedPods hedging = new SimulatedPods(1, Duration.ofMillis(450));
         hedging.responder = arrival -> Reply.of(200, arrival.timeMs() == 0 ? 2500 : 600);

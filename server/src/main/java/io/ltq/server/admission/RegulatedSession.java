@@ -67,6 +67,11 @@ final class RegulatedSession implements FetchSession {
     }
 
     @Override
+    public void updateDeadline(long deadlineNanos) {
+        session.updateDeadline(deadlineNanos);
+    }
+
+    @Override
     public void close() {
         session.close();
     }

@@ -59,6 +59,9 @@ public final class Frames {
     /** To the executor, while it has sessions: the number of requests that the owner holds for all nodes. */
     public static final byte OPEN_COUNT = 17;
 
+    /** To the owner: session id, nanoseconds until its extended deadline. */
+    public static final byte DEADLINE = 18;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */

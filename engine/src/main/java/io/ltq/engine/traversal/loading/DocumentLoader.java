@@ -132,6 +132,10 @@ public final class DocumentLoader {
         return session.getFaultDelayNanos() + indexReader.getPermitWaitNanos();
     }
 
+    public void updateDeadline(long deadlineNanos) {
+        session.updateDeadline(deadlineNanos);
+    }
+
     public long getRetainedBytes() {
         long indexBytes = 0;
         for (SharedIndex index : heldIndexes.values()) {
