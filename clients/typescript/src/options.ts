@@ -10,7 +10,7 @@ export interface ClientOptions {
   responseTimeoutMs?: number;
   /** An event stream without data for this long is resumed. Default 1,500. */
   silenceTimeoutMs?: number;
-  /** How long a call retries while no node can serve it. Default 30,000. */
+  /** How long a call retries while no node can serve it. Default 60,000. */
   retryTimeoutMs?: number;
   /** How long a new query retries after `busy`; 0 throws at once. Default 10,000. */
   busyTimeoutMs?: number;
@@ -40,7 +40,7 @@ export function resolveOptions(options: ClientOptions): ClientConfig {
     getToken: options.getToken ?? (() => undefined),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5000, 1, MAX_TIMER_DELAY_MS),
     silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
-    retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 30_000, 0, Infinity),
+    retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 60_000, 0, Infinity),
     busyTimeoutMs: requireRange("busyTimeoutMs", options.busyTimeoutMs ?? 10_000, 0, Infinity),
   };
 }

@@ -66,7 +66,7 @@ function resolveOptions(options) {
     getToken: options.getToken ?? (() => void 0),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5e3, 1, MAX_TIMER_DELAY_MS),
     silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
-    retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 3e4, 0, Infinity),
+    retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 6e4, 0, Infinity),
     busyTimeoutMs: requireRange("busyTimeoutMs", options.busyTimeoutMs ?? 1e4, 0, Infinity)
   };
 }

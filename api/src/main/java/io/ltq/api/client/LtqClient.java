@@ -158,7 +158,7 @@ public final class LtqClient {
         private Supplier<@Nullable String> tokenSupplier = () -> null;
         private Duration responseTimeout = Duration.ofSeconds(5);
         private Duration silenceTimeout = Duration.ofMillis(1500);
-        private Duration retryTimeout = Duration.ofSeconds(30);
+        private Duration retryTimeout = Duration.ofSeconds(60);
         private Duration busyTimeout = Duration.ZERO;
         private @Nullable HttpClient httpClient;
 
@@ -196,7 +196,7 @@ public final class LtqClient {
             return this;
         }
 
-        /** Sets how long a call or a resume is retried while no server can answer it, 30 s by default. */
+        /** Sets how long a call or a resume is retried while no server can answer it, 60 s by default. */
         public Builder setRetryTimeout(Duration retryTimeout) {
             this.retryTimeout = retryTimeout;
             return this;
