@@ -72,3 +72,12 @@ requests five posts at once.
 With this change the test had no excess request in three runs of each protocol, and 1,500 seeds of `RandomFaultTest` with
 delays of up to 3 s passed. A longer bound is not free: each further second postpones the full permits and a node's start by
 one second, and lengthens a handover by two.
+
+## On separate machines again
+Six nodes served 10 homepages a second over HTTP/1.1 (7f9844d). Three had their packets delayed by 1.5, 1.2 and 2 s in turn, and two
+were partitioned. None of 13.7 million requests exceeded the limit, and coverage was 99.90%. Eight entries were timeouts of working pods,
+all at one simulator, which had run out of file descriptors.
+
+At 20 a second, three simulator machines were overloaded: in that run and the next their listen queues overflowed and they dropped
+4-17% of their outgoing packets. Coverage fell to 69%, and **one pod saw 14 requests in a second**. The likely cause is a request that
+the server's kernel acknowledged but its process read only after the timeout. With twelve simulator machines the limit held.

@@ -22,5 +22,7 @@ noise and never settled, and other owners rose from 59,000 to 81,000 documents a
 the cap of every other node, so the shards went wherever the hash preferred.
 
 Without balancing, the same 3 or 4 of those machines were always the slow ones, 7-14% idle against a median of 26%. The signal
-is now the CPU utilization over 40 s, a step is one shard, and the least utilized nodes receive one each at most. This version
-has been tested on the simulated clock only.
+is now the CPU utilization over 40 s, a step is one shard, and the least utilized nodes receive one each at most. On the
+same 24 machines it then lowered four weights and raised eight, and the p99 for the first result fell from 2.7-2.9 to 1.7-2.3 once it
+had settled. That is one run, in which the compiler was still warming up too. On 60 machines the weights kept changing, because the
+host's stolen time moves between machines.

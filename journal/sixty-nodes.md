@@ -46,6 +46,28 @@ At 100 a second, with CPU to spare, 28 of 1,517 queries needed more than 1.55 ti
 nearly all were late by about one second. That is the time for which a permit is held, so they probably collided with another query at a
 pod. Batching adds about 240 ms at the median even at 50 a second. Together those leave almost nothing for queueing.
 
+## From 300 to 400 a second
+Version 0.1.0 served 299 a second for ten minutes at 44 µs, with p99 ratios of 3.67, 3.45 and 2.94, and met all bounds only at 50.
+On six machines at 20 a second it took 58, 58 and 59 µs against the baseline's 74, 77 and 73, in alternating runs.
+
+| Change | Entry |
+| --- | --- |
+| Requests that cannot add a row leave permits to the others | [background-requests.md](background-requests.md) |
+| Public documents near seeds stay fresh | [cache-refresh.md](cache-refresh.md) |
+| Owners parse and filter | [owner-side-parsing.md](owner-side-parsing.md) |
+| Separate loops, longer flush intervals, fewer collections | [thread-layout.md](thread-layout.md) |
+| Slow machines own fewer shards | [shard-balancing.md](shard-balancing.md) |
+
+Three things were faults of the method rather than of the engine.
+
+- **Warm-up.** At a constant load the cost per document fell from 89 µs after one minute to 48 after four. The earlier 70 s were too few.
+- **Coordinators on engine machines.** They took about one core there even when idle, nearly all of it in the tunnel. One such machine
+  fell behind as an owner at 190 a second, and the cluster collapsed and did not recover. That run exposed five real defects: see
+  [admission.md](admission.md), [failover.md](failover.md) and [takeover-time.md](takeover-time.md). Coordinators now have their own machines.
+- **Slow simulator machines.** In one run at 300 a second, 1-2% of the queries waited 2-4 s for their first result although the
+  nodes were a third idle. Two of the 32 simulator machines had lost 14% and 22% of their time to the host and retransmitted over ten times as much as
+  the others. Their event loops were under 50% busy, so the score did not show it. Both were replaced.
+
 ## Clocks
 `ltq verify` first reported freshness violations at 60 nodes, and unobtainable bodies in a `live-edits` run whose `fetchedAt` values all
 lay 100-111 ms after a full second. It allows 100 ms of skew by default; the clocks measured up to 246 ms apart. The same 60-node

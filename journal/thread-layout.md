@@ -18,3 +18,37 @@ instead of waiting for its sockets.
 
 Separate loops save 12% alone. The likely causes are larger batches on fewer network loops, and less code and data competing
 for each core's cache. An earlier run had suggested a gain from three shared loops; this one shows none.
+
+Once owners also parsed, the network side took 1.1 cores at 400 a second and two loops would have saturated on slow machines.
+It now has three. That step was not measured alone.
+
+## Further attempts
+These ran on 24 machines, with the load per node of 300 or 400 homepages a second on 60. Each figure is one or two intervals of 20 s,
+and the p99 of such intervals varies by about 0.3 without any change.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Flush to pods and peers every 20 ms instead of 10 | 0.2 more idle cores, the same latency | Yes |
+| Flush to 59 peers every 20, 30 or 40 ms, on 60 machines | 0.81, 0.83-0.91 and 0.92 idle cores | 30 ms |
+| No batching of a query's responses, against 20 ms | 2.16 cores against 1.94-2.02 | No |
+| 40 ms for that batch | 1.95 cores against 2.06 before and 1.86 after: no evidence | Yes |
+| Limiting wake-ups to one per 2 or 4 ms | 1.74 and 1.71 cores against 1.73 | No; b8b82c7 to 39b8ec5 |
+| All nodes flushing in the same phase, on 60 machines | 0.04 more idle cores at most | No |
+| Pinning the loops to cores, on 60 machines | A fifth less time in the run queue, 3% more CPU time | No |
+| A lower priority for query loops, three alternations | 90% of rows at p99: 2.02, 2.78, 2.31 against 2.16, 2.09, 2.62 | No |
+| CUBIC instead of BBR, with huge pages for native memory | No difference in CPU time | No product change |
+| An owner accepts background requests last, for a bounded time per tick; three alternations | First result at p99: 2.90, 1.69, 1.79 against 2.69, 2.32, 1.79. 90% of rows: 3.03, 1.70, 1.65 against 2.30, 2.03, 1.76. A slow path disturbed the first pair | Yes, on weak evidence |
+
+## The collector
+A log of every wait over 100 ms showed two causes: three or four persistently slow machines, and young collections.
+
+| Collector, six nodes each in one run | Cores | Pauses |
+| --- | --- | --- |
+| G1 | 1.48-1.54 | 120 ms every 22 s |
+| G1 that promotes at once | 1.60-1.81 | Filled the old generation |
+| ZGC with huge pages | 1.73-1.79 | None |
+| Generational Shenandoah | 1.87-1.88 | None |
+
+At the higher load, G1's pauses of 150 ms came near its default target of 200 ms, so it shrank the young generation and paused every
+6 s. A target of 500 ms lowered its threads' CPU use from 0.08 to 0.03 cores. ZGC on all nodes did not lower the tail at that load
+(first result 2.2-2.6 at p99): its cost in CPU time saturated the slowest machine.
