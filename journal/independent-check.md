@@ -35,6 +35,13 @@ judges only the records of clients and pods. It runs four nodes with `--retentio
 
 Neither part covers partitions, network delay, TLS toward pods, DPoP, the `solid` rule, storage discovery or a full peer request window.
 
+## Result at 3d6e407
+
+The first part passed, with 3,182 accepted queries of 9,027. Under overload, on eight cores, joins took 3.8 s at the median and at most 6.1 s.
+The second part, with 5,342 accepted queries, failed five assertions, all on the connect timeout described below.
+Neither showed a wrong row, changed offset, stale response or leak. Eleven arrivals at one pod spanned at least 1,011 ms, and
+the last successful read of a result came 2.4 s after its retention.
+
 ## Findings after 0.1.0
 
 The first four are fixed and have regression tests. All runs shared the machine with other load.
