@@ -62,8 +62,8 @@ Three things were faults of the method rather than of the engine.
 
 - **Warm-up.** At a constant load the cost per document fell from 89 µs after one minute to 48 after four. The earlier 70 s were too few.
 - **Coordinators on engine machines.** They took about one core there even when idle, nearly all of it in the tunnel. One such machine
-  fell behind as an owner at 190 a second, and the cluster collapsed and did not recover. That run exposed five real defects: see
-  [admission.md](admission.md), [failover.md](failover.md) and [takeover-time.md](takeover-time.md). Coordinators now have their own machines.
+  fell behind as an owner at 190 a second, and the cluster collapsed and did not recover. That run exposed real defects too: see
+  [admission.md](admission.md), [removal-damping.md](removal-damping.md) and [takeover-time.md](takeover-time.md). Coordinators now have their own machines.
 - **Slow simulator machines.** In one run at 300 a second, 1-2% of the queries waited 2-4 s for their first result although the
   nodes were a third idle. Two of the 32 simulator machines had lost 14% and 22% of their time to the host and retransmitted over ten times as much as
   the others. Their event loops were under 50% busy, so the score did not show it. Both were replaced.
@@ -78,3 +78,10 @@ records show no freshness violation with the measured skew. Their unexplained ti
    It needs relays, or executors and owners in separate groups.
 2. Lease renewals reach 4,800 coordinator writes a second, and many simultaneous joins approach the 1 MB limit of the view's znode.
 3. Every query touches every node, so each crash pauses all queries, ten times as often.
+
+## Runs that do not count
+- 4,000 offered a second saturated the three generators, which lagged by 21 s and gave up on 777 accepted queries. Ten times the
+  capacity is therefore measured on six nodes only. The end of that run overlapped the start of the one with the paused node.
+- In the first power loss on six nodes (7f9844d), service returned after about 30 s, just when the clients' retry timeout ran out, so
+  18 queries never ended for their clients. Nineteen others lost up to three documents as `pod_rate_limit`. The clients now retry for 60 s, and
+  owners learn of extended deadlines. The repeat had neither problem, but it is one run.

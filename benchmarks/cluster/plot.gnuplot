@@ -21,9 +21,9 @@ plot [0:*] "load.csv" using "offered":"first_result_p99" with linespoints lw 2 p
   "" using "offered":"rows_90_p99" with linespoints lw 2 pt 7 title "90% of rows", \
   "" using "offered":"end_p99" with linespoints lw 2 pt 7 title "end"
 
-set title "One of 60 nodes killed at second 20"
+set title "A node paused at 20 s, another killed at 70 s"
 set xlabel "arrival time, s"
 set ylabel "time to the end over the floor"
-plot [0:44] "kill.csv" using "second":"end_ratio_p50" with lines lw 2 title "median", \
+plot [0:99] "kill.csv" using "second":"end_ratio_p50" with lines lw 2 title "median", \
   "" using "second":"end_ratio_p99" with lines lw 2 title "p99"
 unset multiplot
