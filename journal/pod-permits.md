@@ -81,3 +81,9 @@ all at one simulator, which had run out of file descriptors.
 At 20 a second, three simulator machines were overloaded: in that run and the next their listen queues overflowed and they dropped
 4-17% of their outgoing packets. Coverage fell to 69%, and **one pod saw 14 requests in a second**. The likely cause is a request that
 the server's kernel acknowledged but its process read only after the timeout. With twelve simulator machines the limit held.
+
+## An open failure
+At 3d6e407, with other fault tests running beside it, `PacketDelayTest.keepsThePodLimitOverHttp2` recorded 3 excess requests. It had
+passed before, and the test keeps no request log, so the cause is a guess. A request can wait one delayed round trip for the congestion
+window and then take 2 s itself, which passes the bound of 3 s; [fetch-timeouts.md](fetch-timeouts.md) saw an arrival after 4.3 s. A
+running owner resets such a connection, but a paused one cannot. The next step is a run with the request log.
