@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchContext;
-import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 
@@ -42,14 +41,14 @@ final class PermitReserve {
 
     /** Records that the request of {@code waiter} found no permit. */
     void recordDelay(Pod pod, Waiter waiter) {
-        if (waiter.priority != FetchPriority.BACKGROUND && pod.hasSeveralRequesters()) {
+        if (!waiter.isBackground() && pod.hasSeveralRequesters()) {
             activeUntilNanos = clock.getNanos() + ACTIVE_NANOS;
         }
     }
 
     /** Makes the new {@code request} of a background waiter a background request, unless its promotion is due. */
     void classifyRequest(PodRequest request, Waiter waiter) {
-        if (waiter.priority == FetchPriority.BACKGROUND) {
+        if (waiter.isBackground()) {
             FetchContext context = waiter.requester.context;
             long timeoutNanos = context.deadlineNanos() - context.acceptedAtNanos();
             long ageNanos = clock.getMonotonicNanos() - context.acceptedAtNanos();

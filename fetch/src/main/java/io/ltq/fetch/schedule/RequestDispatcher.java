@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.schedule.PodRequest.State;
@@ -68,7 +67,7 @@ final class RequestDispatcher {
     void onWaiterJoined(PodRequest request, Waiter waiter) {
         if (request.state == State.QUEUED) {
             waiter.setFaultDelayed(request.pod.faultDelayed, clock.getMonotonicNanos());
-            if (request.background && waiter.priority != FetchPriority.BACKGROUND) {
+            if (request.background && !waiter.isBackground()) {
                 requireNonNull(request.pod.queue).promoteRequest(request);
                 scheduler.wheel.schedulePod(request.pod, clock.getNanos());
             }
