@@ -9,6 +9,7 @@ import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.Failure;
+import io.ltq.fetch.http.FakeTransfer;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -83,13 +84,9 @@ final class ModelOwner implements SchedulerHost {
         events.addEvent(0, new ModelTransfer(exchange)::sendRequest);
     }
 
-    private final class ModelTransfer implements Exchange.Handle {
-        private final Exchange exchange;
-        private long sentNanos;
-        private boolean ended;
-
+    private final class ModelTransfer extends FakeTransfer {
         ModelTransfer(Exchange exchange) {
-            this.exchange = exchange;
+            super(exchange, clock);
         }
 
         void sendRequest() {
@@ -97,7 +94,6 @@ final class ModelOwner implements SchedulerHost {
                 return;
             }
             exchange.endWrite();
-            sentNanos = clock.getNanos();
             DocumentUrl url = exchange.getUrl();
             long document = world.resolvePath(url.text().substring(url.pathStart()));
             switch (world.getHealth(PodContent.getPod(document), clock.getEpochMillis())) {
@@ -108,22 +104,6 @@ final class ModelOwner implements SchedulerHost {
                 }
                 case STALLED, TRICKLING -> {}
             }
-        }
-
-        @Override
-        public boolean isReceived() {
-            return ended;
-        }
-
-        @Override
-        public boolean hasTimedOut(long timeoutNanos) {
-            return clock.getNanos() - sentNanos >= timeoutNanos;
-        }
-
-        @Override
-        public void cancelExchange() {
-            ended = true;
-            exchange.onArrivalBounded(SendAuthority.FORWARDING_BOUND_NANOS);
         }
 
         private void deliverResponse(long document) {

@@ -21,6 +21,7 @@ import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.Failure;
+import io.ltq.fetch.http.FakeTransfer;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -230,13 +231,9 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         events.computeIfAbsent(nowMs + delayMs, time -> new ArrayList<>()).add(event);
     }
 
-    private final class SimulatedTransfer implements Exchange.Handle {
-        private final Exchange exchange;
-        private final long sentNanos = clock.updateTime();
-        private boolean ended;
-
+    private final class SimulatedTransfer extends FakeTransfer {
         SimulatedTransfer(Exchange exchange) {
-            this.exchange = exchange;
+            super(exchange, clock);
         }
 
         void deliverRequest() {
@@ -249,22 +246,6 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             arrivals.add(arrival);
             Reply reply = responder.apply(arrival);
             runAfter(reply.delayMs(), () -> deliverResponse(reply, requireNonNullElse(reply.body(), authorization)));
-        }
-
-        @Override
-        public boolean isReceived() {
-            return ended;
-        }
-
-        @Override
-        public boolean hasTimedOut(long timeoutNanos) {
-            return clock.getNanos() - sentNanos >= timeoutNanos;
-        }
-
-        @Override
-        public void cancelExchange() {
-            ended = true;
-            exchange.onArrivalBounded(SendAuthority.FORWARDING_BOUND_NANOS);
         }
 
         private void deliverResponse(Reply reply, String body) {
