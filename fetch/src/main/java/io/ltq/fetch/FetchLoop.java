@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs a scheduler and an HTTP client on one event loop, and decides when to write. An idle loop writes at once. A busy
@@ -63,6 +64,7 @@ final class FetchLoop implements SchedulerHost {
     private final Queue<List<Waiter>> inbox = new ConcurrentLinkedQueue<>();
     private final Queue<Waiter> backgroundWaiters = new ArrayDeque<>();
     private final List<Waiter> batch = new ArrayList<>();
+    private final AtomicInteger backlogCount = new AtomicInteger();
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
     private volatile boolean batching;
@@ -105,12 +107,18 @@ final class FetchLoop implements SchedulerHost {
             newCount += waiters.get(index).markCounted() ? 1 : 0;
         }
         counters.addRequestedDocuments(newCount);
+        backlogCount.addAndGet(waiters.size());
         inbox.add(waiters);
         if (!batching) {
             scheduleWork();
         } else if (containsUrgent(waiters) && !eventLoop.isShuttingDown()) {
             eventLoop.execute(workTask);
         }
+    }
+
+    /** Returns the number of submitted waiters that the scheduler has not yet received. Thread-safe. */
+    int getBacklogCount() {
+        return backlogCount.get();
     }
 
     /** Thread-safe. */
@@ -219,6 +227,7 @@ final class FetchLoop implements SchedulerHost {
     }
 
     private void acceptBatch() {
+        backlogCount.addAndGet(-batch.size());
         try {
             scheduler.prefetchWaiters(batch);
             batch.forEach(this::acceptWaiter);

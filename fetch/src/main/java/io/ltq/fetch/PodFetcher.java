@@ -112,6 +112,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return getCount(FetchCounter.DOCUMENTS_REQUESTED) - endedCount;
     }
 
+    /** Returns how many of the open documents wait for an event loop rather than for their pod. */
+    public long getBacklogCount() {
+        return router.getLoops().stream().mapToLong(FetchLoop::getBacklogCount).sum();
+    }
+
     public int getConnectionCount() {
         return resources.getConnectionCount();
     }

@@ -20,7 +20,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.LARGE_RESULT -> sender.readLargeResult(input);
             case Frames.RETURNED -> sender.readReturnedRequest(input);
             case Frames.FAULT_DELAY -> sender.readFaultDelay(input);
-            case Frames.OPEN_COUNT -> sender.readOpenCount(input);
+            case Frames.OCCUPANCY -> sender.readOccupancy(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             default -> {
                 // A frame that a later release added.
@@ -37,7 +37,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
 
     @Override
     public void onTick() {
-        server.reportOpenCount();
+        server.reportOccupancy();
         server.reportFaultDelays();
         sender.recordStallDelay();
     }

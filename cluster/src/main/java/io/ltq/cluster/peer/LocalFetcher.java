@@ -14,6 +14,9 @@ public interface LocalFetcher {
     /** Returns the number of requests of all sessions that have no result yet. */
     long getOpenRequestCount();
 
+    /** Returns how many of the open requests wait for this node's CPU rather than for their pod. */
+    long getBacklogCount();
+
     static LocalFetcher of(PodFetcher podFetcher) {
         return new LocalFetcher() {
             @Override
@@ -24,6 +27,11 @@ public interface LocalFetcher {
             @Override
             public long getOpenRequestCount() {
                 return podFetcher.getOpenDocumentCount();
+            }
+
+            @Override
+            public long getBacklogCount() {
+                return podFetcher.getBacklogCount();
             }
         };
     }

@@ -157,7 +157,7 @@ final class RequestSender {
                 .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
     }
 
-    void readOpenCount(ByteBuf input) {
+    void readOccupancy(ByteBuf input) {
         window.updateSize(input.readLong(), countExecutors(context));
     }
 

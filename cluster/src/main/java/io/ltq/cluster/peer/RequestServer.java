@@ -102,10 +102,13 @@ final class RequestServer {
         unflushedSessions.clear();
     }
 
-    void reportOpenCount() {
+    void reportOccupancy() {
         if (!sessions.isEmpty()) {
-            connection.sendMessage(
-                    output -> Frames.writeFrame(output, Frames.OPEN_COUNT, localFetcher.getOpenRequestCount()), false);
+            long occupancy = RequestWindow.computeOccupancy(
+                    localFetcher.getBacklogCount(),
+                    localFetcher.getOpenRequestCount(),
+                    Runtime.getRuntime().maxMemory());
+            connection.sendMessage(output -> Frames.writeFrame(output, Frames.OCCUPANCY, occupancy), false);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,17 +15,20 @@ import java.util.stream.Stream;
  * Limits the open requests of one connection, so that a slow owner's backlog waits at the executors instead of filling
  * its heap. See journal/peer-transport.md.
  *
- * <p>A connection may always use an equal share of {@link #OWNER_CAPACITY}. It may use more while the owner reports free
- * capacity, so that requests that wait for a slow pod do not hold up the others. An owner therefore holds at most about
- * twice its capacity.
+ * <p>A connection may always use an equal share of {@link #OWNER_CAPACITY}, and more while the owner's {@linkplain
+ * #computeOccupancy occupancy} is below that. An owner therefore exceeds its limits by at most about one capacity.
  *
  * <p>Thread-safe, with {@link #admitRequests} and {@link #admitQueuedRequests} called under the connection's lock.
  */
 final class RequestWindow {
-    /** Five times what an owner has open at 400 homepages a second on 60 nodes. */
+    /** The limit of an owner's backlog: about 2 s of its work at 400 homepages a second on 60 nodes. */
     static final int OWNER_CAPACITY = 100_000;
 
-    static final int MAX_SIZE = 1 << 16;
+    /** Several times the size of an open request, so that such requests fill a small part of the heap. */
+    private static final int HEAP_BYTES_PER_REQUEST = 4096;
+
+    /** With more open requests, an owner's collection pauses approach the duration of its lease. */
+    private static final int MAX_OPEN_COUNT = 1_000_000;
 
     /** Among equal priorities the oldest query goes first, because only the end of a query frees its memory. */
     private static final Comparator<OpenRequest> QUEUE_ORDER = Comparator.comparing(
@@ -41,13 +45,22 @@ final class RequestWindow {
     private volatile int queuedCount;
 
     RequestWindow(int executorCount) {
-        size = Math.min(MAX_SIZE, OWNER_CAPACITY / executorCount);
+        size = OWNER_CAPACITY / executorCount;
     }
 
-    /** Adapts to an owner that has {@code ownerOpenCount} open requests from {@code executorCount} other nodes and itself. */
-    void updateSize(long ownerOpenCount, int executorCount) {
-        long grownSize = openCount.get() + (OWNER_CAPACITY - ownerOpenCount) / executorCount;
-        size = (int) Math.min(MAX_SIZE, Math.max(OWNER_CAPACITY / executorCount, grownSize));
+    /**
+     * Returns the used part of an owner's capacity. Its backlog counts in full. A request that waits for a hanging or
+     * saturated pod must not hold up the others, so it counts only by its share of the memory for requests.
+     */
+    static long computeOccupancy(long backlogCount, long openCount, long heapBytes) {
+        long maxOpenCount = Longs.constrainToRange(heapBytes / HEAP_BYTES_PER_REQUEST, OWNER_CAPACITY, MAX_OPEN_COUNT);
+        return Math.max(backlogCount, openCount * OWNER_CAPACITY / maxOpenCount);
+    }
+
+    /** Adapts to an owner that reports {@code occupancy} to {@code executorCount} other nodes. */
+    void updateSize(long occupancy, int executorCount) {
+        long grownSize = openCount.get() + (OWNER_CAPACITY - occupancy) / executorCount;
+        size = (int) Math.max(OWNER_CAPACITY / executorCount, grownSize);
     }
 
     /** Opens as many of the first {@code requests} as fit, returns their number and queues the others. */

@@ -276,13 +276,13 @@ class ClusterFetcherTest {
     void boundsOpenRequestsAtOwnerAndAnswersAll() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);
-        int requestCount = RequestWindow.MAX_SIZE + 5000;
+        ownerPods.backlogCount = RequestWindow.OWNER_CAPACITY;
+        int share = RequestWindow.OWNER_CAPACITY / 2;
+        int requestCount = share + 20_000;
         for (int count = 0; count < requestCount; count++) {
             sendRequest(session);
         }
-        await().atMost(TIMEOUT)
-                .during(Duration.ofMillis(300))
-                .until(() -> ownerPods.requests.size() == RequestWindow.MAX_SIZE);
+        await().atMost(TIMEOUT).during(Duration.ofMillis(300)).until(() -> ownerPods.requests.size() == share);
 
         Fetched document = createDocument(1000, 0);
         for (int count = 0; count < requestCount; count++) {
@@ -314,7 +314,7 @@ class ClusterFetcherTest {
             assertThat(ownerPods.takeRequest().url()).isEqualTo(URL + "/" + rank);
         }
         assertThat(executor.fetcher.getQueuedRequestCount()).isEqualTo(1);
-        ownerPods.openRequestCount = openRequests.size();
+        ownerPods.backlogCount = openRequests.size();
 
         assertThat(ownerPods.takeRequest().url()).isEqualTo(URL + "/4");
     }
@@ -384,7 +384,7 @@ class ClusterFetcherTest {
 
     /** Makes the owner report that it is full, sends this executor's share of its capacity, and returns those requests. */
     private List<Request> fillWindow(FetchSession session) throws InterruptedException {
-        ownerPods.openRequestCount = RequestWindow.OWNER_CAPACITY;
+        ownerPods.backlogCount = RequestWindow.OWNER_CAPACITY;
         int share = RequestWindow.OWNER_CAPACITY / 2;
         for (int count = 0; count < share; count++) {
             sendRequest(session);

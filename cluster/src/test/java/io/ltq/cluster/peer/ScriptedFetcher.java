@@ -32,7 +32,7 @@ final class ScriptedFetcher implements LocalFetcher {
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
     volatile long faultDelayNanos;
-    volatile long openRequestCount;
+    volatile long backlogCount;
     final BlockingQueue<Long> deadlineExtensions = new LinkedBlockingQueue<>();
 
     Request takeRequest() throws InterruptedException {
@@ -43,7 +43,12 @@ final class ScriptedFetcher implements LocalFetcher {
 
     @Override
     public long getOpenRequestCount() {
-        return openRequestCount;
+        return backlogCount;
+    }
+
+    @Override
+    public long getBacklogCount() {
+        return backlogCount;
     }
 
     @Override

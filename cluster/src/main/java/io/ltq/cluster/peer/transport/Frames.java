@@ -56,8 +56,8 @@ public final class Frames {
     /** To the owner: the predicates of the sessions that are opened from now on. Until then, they need whole bodies. */
     public static final byte USE_PREDICATES = 16;
 
-    /** To the executor, while it has sessions: the number of requests that the owner holds for all nodes. */
-    public static final byte OPEN_COUNT = 17;
+    /** To the executor, while it has sessions: the used part of the owner's capacity for the requests of all nodes. */
+    public static final byte OCCUPANCY = 17;
 
     /** To the owner: session id, nanoseconds until its extended deadline. */
     public static final byte DEADLINE = 18;
