@@ -46,6 +46,20 @@ One more HTTP/1.1 run timed out a small document of 379 ms, 3.3 s after its late
 segment fits, because a server's retransmission timeout is 4.5 s after one round trip of 1.5 s. So a timeout now also waits for TCP's
 upper estimate of that connection's round trip.
 
+## Connecting
+An attempt had a fixed timeout of 3 s and then failed the origin's whole queue. A black-box check saw both consequences: a query with
+a fetch timeout of 1 s waited for 3 s, and one that arrived during the attempt failed before its own timeout.
+
+1. Give an attempt the timeout of the request that caused it. Attempts are shared, so one query would decide for the others.
+2. Give it the longest timeout in the queue. One query could then tie all others to a dead attempt for a minute.
+3. Let no attempt's timeout fail a request. The pool measures how long the origin has been silent, and every 100 ms each waiting
+   request compares that, or its own wait if shorter, with its timeout. Chosen.
+
+The silence is on the clock that excludes the loop's stalls, and is zero under the two congestion rules above. Each new step restarts
+it, because DNS, TCP, TLS and the preface are four round trips to a distant origin. A step that a replacement merely repeats does
+not, or a server that accepts and then hangs would outlast any timeout above 3 s. Attempts are still replaced after at most 3 s,
+but one stays open beside its replacements, so that a slower handshake can succeed.
+
 ## What remains
 - An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.
 - A request can now be answered although it arrived more than a timeout after its write: 4.3 s was seen under a delay of 1.5 s,

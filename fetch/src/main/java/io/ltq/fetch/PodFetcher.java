@@ -121,6 +121,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return resources.getConnectionCount();
     }
 
+    /** Returns whether requests have been waiting for connections at most providers. No single origin can cause that. */
+    public boolean hasWidespreadBacklog() {
+        return resources.hasWidespreadBacklog();
+    }
+
     public long getCacheBytes() {
         return cache.getSizeBytes();
     }

@@ -66,6 +66,11 @@ final class PodSession implements FetchSession {
     }
 
     @Override
+    public boolean hasPoolDelay() {
+        return requester.hasPoolDelay();
+    }
+
+    @Override
     public void updateDeadline(long deadlineNanos) {
         requester.setDeadlineNanos(deadlineNanos);
     }

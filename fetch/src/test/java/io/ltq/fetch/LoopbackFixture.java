@@ -35,6 +35,7 @@ abstract class LoopbackFixture {
     private PodFetcher fetcher;
 
     final List<String> resolvedHosts = new CopyOnWriteArrayList<>();
+    final List<FetchSession> sessions = new CopyOnWriteArrayList<>();
     FetchConfig config = FetchConfig.DEFAULT;
     SendAuthority authority = SendAuthority.EXCLUSIVE;
     TimeSource timeSource = TimeSource.SYSTEM;
@@ -121,6 +122,7 @@ abstract class LoopbackFixture {
         FetchSession session = getFetcher()
                 .openSession(
                         context, (requestId, result) -> results.get(requestId).complete(result));
+        sessions.add(session);
         for (int index = 0; index < urls.size(); index++) {
             session.requestDocument(index, urls.get(index), index == 0 ? FetchPriority.URGENT : FetchPriority.NORMAL);
         }

@@ -18,6 +18,7 @@ import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
+import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.Failures;
@@ -116,7 +117,11 @@ final class Node implements AutoCloseable {
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
         readiness = new Readiness(membership, logStore::isReady);
         admission = resources.addResource(createAdmission(
-                new EventLoops(listLoops(queryLoops), listLoops(networkLoops)), config.admission(), engine, fetcher));
+                new EventLoops(listLoops(queryLoops), listLoops(networkLoops)),
+                config.admission(),
+                engine,
+                fetcher,
+                podFetcher));
         if (options.cluster.balancesShards()) {
             admission.addUtilizationListener(config.self(), membership::reportUtilizations);
         }
@@ -238,7 +243,11 @@ final class Node implements AutoCloseable {
     }
 
     private static AdmissionController createAdmission(
-            EventLoops eventLoops, AdmissionTargets targets, QueryEngine engine, ClusterFetcher fetcher) {
+            EventLoops eventLoops,
+            AdmissionTargets targets,
+            QueryEngine engine,
+            ClusterFetcher fetcher,
+            PodFetcher podFetcher) {
 
         return new AdmissionController(
                 eventLoops,
@@ -247,7 +256,8 @@ final class Node implements AutoCloseable {
                         () -> (double) engine.getStatistics().getRetainedBytes()
                                 / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
                         fetcher::getPeerLoads,
-                        fetcher::getQueuedRequestCount));
+                        fetcher::getQueuedRequestCount,
+                        () -> new PoolLoad(podFetcher.hasWidespreadBacklog(), fetcher.countPoolDelayedQueries())));
     }
 
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */

@@ -11,6 +11,7 @@ import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadSources;
+import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
@@ -64,7 +65,11 @@ final class TestCluster implements AutoCloseable {
         AdmissionController admission = resources.addResource(new AdmissionController(
                 new EventLoops(List.of(idleLoop), List.of()),
                 AdmissionTargets.DEFAULT,
-                new LoadSources(() -> membersWithoutMemory.contains(self) ? 1 : 0, () -> peerLoads, () -> 0)));
+                new LoadSources(
+                        () -> membersWithoutMemory.contains(self) ? 1 : 0,
+                        () -> peerLoads,
+                        () -> 0,
+                        () -> new PoolLoad(false, 0))));
         MeterRegistry registry = new SimpleMeterRegistry();
         ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock), readiness);
         QueryService service = resources.addResource(

@@ -90,6 +90,15 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 .sum();
     }
 
+    /** Returns the number of this node's queries that have waited for a connection and are past their original deadline. */
+    public int countPoolDelayedQueries() {
+        long nowNanos = context.time().getNanos();
+        return (int) router.getSessions().stream()
+                .filter(session -> session.hasPoolDelay()
+                        && nowNanos - session.getContext().deadlineNanos() > 0)
+                .count();
+    }
+
     public long getCount(PeerCounter counter) {
         return context.counters().getCount(counter);
     }

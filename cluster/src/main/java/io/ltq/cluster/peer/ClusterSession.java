@@ -32,6 +32,7 @@ final class ClusterSession implements FetchSession {
     private final List<OpenRequest> unroutedRequests = new ArrayList<>();
 
     private volatile boolean closed;
+    private volatile boolean poolDelayed;
     private volatile long extensionNanos;
 
     // Guarded by this.
@@ -66,6 +67,11 @@ final class ClusterSession implements FetchSession {
     public long getFaultDelayNanos() {
         recordLocalDelay();
         return faultDelay.getTotalNanos();
+    }
+
+    @Override
+    public boolean hasPoolDelay() {
+        return poolDelayed;
     }
 
     @Override
@@ -110,12 +116,19 @@ final class ClusterSession implements FetchSession {
         faultDelay.recordDelay(durationNanos, time.getNanos());
     }
 
+    void markPoolDelayed() {
+        poolDelayed = true;
+    }
+
     /** Merges the local fetcher's delay with the others'. Frequent calls date it accurately. */
     synchronized void recordLocalDelay() {
         long delayNanos = localSession.getFaultDelayNanos();
         if (delayNanos > recordedLocalDelayNanos) {
             recordFaultDelay(delayNanos - recordedLocalDelayNanos);
             recordedLocalDelayNanos = delayNanos;
+            if (localSession.hasPoolDelay()) {
+                markPoolDelayed();
+            }
         }
     }
 

@@ -20,6 +20,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.LARGE_RESULT -> sender.readLargeResult(input);
             case Frames.RETURNED -> sender.readReturnedRequest(input);
             case Frames.FAULT_DELAY -> sender.readFaultDelay(input);
+            case Frames.POOL_DELAY -> sender.readPoolDelay(input);
             case Frames.OCCUPANCY -> sender.readOccupancy(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             default -> {

@@ -144,6 +144,13 @@ final class RequestSender {
         }
     }
 
+    void readPoolDelay(ByteBuf input) {
+        ClusterSession session = router.findSession(input.readLong());
+        if (session != null) {
+            session.markPoolDelayed();
+        }
+    }
+
     /** Counts the owner's silence as fault delay now, since a deadline may pass before the connection is closed. */
     void recordStallDelay() {
         lastTickNanos = context.time().getNanos();

@@ -117,6 +117,9 @@ final class RequestServer {
             long increaseNanos = session.localSession.getFaultDelayNanos() - session.reportedDelayNanos;
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
+                if (session.localSession.hasPoolDelay()) {
+                    connection.sendMessage(output -> Frames.writeFrame(output, Frames.POOL_DELAY, session.id), false);
+                }
                 connection.sendMessage(
                         output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos), false);
             }

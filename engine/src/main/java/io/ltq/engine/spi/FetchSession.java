@@ -26,6 +26,11 @@ public interface FetchSession extends AutoCloseable {
      */
     long getFaultDelayNanos();
 
+    /** Returns whether the fault delay includes a wait for a connection, which one slow provider can cause. */
+    default boolean hasPoolDelay() {
+        return false;
+    }
+
     /** Replaces {@link FetchContext#deadlineNanos} after an extension, so that no request is shed for the earlier one. */
     default void updateDeadline(long deadlineNanos) {}
 

@@ -1,7 +1,10 @@
 package io.ltq.fetch.http;
 
 import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.http.congestion.PoolBacklog;
 import io.ltq.fetch.pod.OriginSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,6 +15,7 @@ public final class ClientResources {
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong availableBodyBytes;
+    private final Map<PodHttpClient, PoolBacklog> backlogsByClient = new ConcurrentHashMap<>();
 
     public ClientResources(FetchConfig config) {
         this.config = config;
@@ -24,6 +28,15 @@ public final class ClientResources {
     /** Returns the number of connections that are open or being established. */
     public int getConnectionCount() {
         return connectionCount.get();
+    }
+
+    /** See {@link PoolBacklog#isWidespread}. */
+    public boolean hasWidespreadBacklog() {
+        return PoolBacklog.isWidespread(backlogsByClient.values());
+    }
+
+    void reportBacklog(PodHttpClient client, PoolBacklog backlog) {
+        backlogsByClient.put(client, backlog);
     }
 
     int getMaxConnectionCount() {

@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.Transports;
 import io.ltq.fetch.pod.Origin;
@@ -29,8 +28,8 @@ import java.util.concurrent.TimeoutException;
  * checked, so a second DNS answer cannot redirect it. Confined to its event loop.
  */
 public final class Connector implements AutoCloseable {
-    /** Covers all steps of establishing one connection. */
-    static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    /** After this long, the next address of a host is tried, if there is one. */
+    private static final int ADDRESS_TIMEOUT_MS = 1500;
 
     /** The policy or the address guard forbids the origin. */
     static final class BlockedAddressException extends IOException {
@@ -60,10 +59,11 @@ public final class Connector implements AutoCloseable {
 
     /**
      * Returns a connected channel that has completed its TLS handshake, if any. The future completes on the event
-     * loop; completing it earlier, on that loop, abandons the attempt.
+     * loop; completing it earlier, on that loop, abandons the attempt. {@code stepListener} runs at the start of the TCP
+     * handshake and of the TLS handshake.
      */
-    CompletableFuture<Channel> openChannel(OriginRules rules, List<String> protocols) {
-        Attempt attempt = new Attempt(Origin.parse(rules.origin()), protocols);
+    CompletableFuture<Channel> openChannel(OriginRules rules, List<String> protocols, Runnable stepListener) {
+        Attempt attempt = new Attempt(Origin.parse(rules.origin()), protocols, stepListener);
         if (rules.blocked()) {
             return CompletableFuture.failedFuture(new BlockedAddressException(rules.origin()));
         }
@@ -78,6 +78,7 @@ public final class Connector implements AutoCloseable {
             if (permitted.isEmpty()) {
                 attempt.result.completeExceptionally(new BlockedAddressException(rules.origin()));
             } else {
+                stepListener.run();
                 attempt.connectToFirst(permitted);
             }
         });
@@ -110,10 +111,12 @@ public final class Connector implements AutoCloseable {
         final CompletableFuture<Channel> result = new CompletableFuture<>();
         final Origin origin;
         final List<String> protocols;
+        final Runnable stepListener;
 
-        Attempt(Origin origin, List<String> protocols) {
+        Attempt(Origin origin, List<String> protocols, Runnable stepListener) {
             this.origin = origin;
             this.protocols = protocols;
+            this.stepListener = stepListener;
         }
 
         void connectToFirst(List<InetAddress> addresses) {
@@ -121,7 +124,7 @@ public final class Connector implements AutoCloseable {
                 return;
             }
             boolean hasAlternative = addresses.size() > 1;
-            int timeoutMs = hasAlternative ? (int) NANOSECONDS.toMillis(CONNECT_TIMEOUT_NANOS / 2) : 0;
+            int timeoutMs = hasAlternative ? ADDRESS_TIMEOUT_MS : 0;
             ChannelFuture connect = bootstrap
                     .clone()
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
@@ -163,6 +166,7 @@ public final class Connector implements AutoCloseable {
                 }
             };
             channel.pipeline().addLast(tls, errorHandler);
+            stepListener.run();
             tls.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
                     channel.pipeline().remove(errorHandler);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One GET and the receiver of its response. All calls come from the client's event loop. An exchange ends with one
- * of {@link WriteDecision#WITHDRAW}, {@link #onComplete}, {@link #onFailure} and {@link Handle#cancelExchange}.
+ * of {@link #reviewWait}, {@link WriteDecision#WITHDRAW}, {@link #onComplete}, {@link #onFailure} and
+ * {@link Handle#cancelExchange}.
  */
 public interface Exchange {
     enum WriteDecision {
@@ -45,6 +46,14 @@ public interface Exchange {
 
     /** An urgent request does not wait for the next batch, and a background request is the last to get a connection. */
     FetchPriority getPriority();
+
+    /**
+     * Is called periodically while the exchange waits for a connection, and returns false if the exchange has ended.
+     *
+     * @param silenceNanos for how long the origin has not reacted to connection attempts
+     * @param poolDelayNanos how much of the time since the previous call was due to the pool's own limits
+     */
+    boolean reviewWait(long silenceNanos, long poolDelayNanos);
 
     /** Decides, immediately before the socket write, whether the request may be sent. */
     WriteDecision beginWrite(Handle handle);

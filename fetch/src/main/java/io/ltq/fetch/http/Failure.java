@@ -4,7 +4,6 @@ package io.ltq.fetch.http;
 public enum Failure {
     /** The host resolves to no address that the address guard permits. */
     BLOCKED_ADDRESS,
-    CONNECT_TIMEOUT,
     /** No connection could be established, or the server ended it or the stream before the end of the response. */
     UNREACHABLE,
     /** A reused connection ended before a response began; the server may have closed it while it was idle. */

@@ -30,6 +30,7 @@ final class Http1Connection extends Connection {
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
 
     private final byte[] commonHead;
+    private final long connectionId;
     private @Nullable Transfer transfer;
     private long probeSentNanos;
     private boolean probing;
@@ -39,6 +40,7 @@ final class Http1Connection extends Connection {
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
         commonHead = pool.http1CommonHead;
+        connectionId = pool.overload.addConnection(pool.origin.secure(), client.clock.updateTime());
         channel.pipeline()
                 .addLast(
                         new HttpResponseDecoder(new HttpDecoderConfig()
@@ -84,10 +86,19 @@ final class Http1Connection extends Connection {
         closeConnection(Failure.INTERRUPTED);
     }
 
-    /** Without epoll there is no evidence, and the timeout runs from the write. */
+    /**
+     * An overloaded server's kernel acknowledges a request long before the server reads it, so only its responses count. Without
+     * epoll there is no other evidence, and the timeout runs from the write.
+     */
     @Override
     void updateConfirmation(Transfer current) {
         if (current.isConfirmed() || isWriteBlocked()) {
+            return;
+        }
+        if (pool.overload.isOverloaded(client.clock.getNanos())) {
+            if (pool.overload.hasProcessedUntil(connectionId, current.sentNanos)) {
+                current.confirmArrival(client.clock.getNanos());
+            }
             return;
         }
         if (!(channel instanceof EpollSocketChannel socket)) {
@@ -102,6 +113,9 @@ final class Http1Connection extends Connection {
 
     @Override
     boolean verifyRoundTrip(long sinceNanos) {
+        if (pool.overload.isOverloaded(client.clock.getNanos())) {
+            return pool.overload.hasProcessedUntil(connectionId, sinceNanos);
+        }
         if (!(channel instanceof EpollSocketChannel socket)) {
             return true;
         }
@@ -156,6 +170,7 @@ final class Http1Connection extends Connection {
     private void receiveHead(Transfer current, ResponseHead head) {
         long nowNanos = client.clock.updateTime();
         pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
+        pool.overload.recordResponse(connectionId, current.sentNanos, nowNanos, pool.getBusyCount());
         setProbing(false);
         current.confirmArrival(nowNanos);
         current.receiveHead(head);

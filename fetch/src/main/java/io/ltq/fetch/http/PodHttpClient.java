@@ -9,6 +9,7 @@ import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
+import io.ltq.fetch.http.congestion.CongestionDetector;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ public final class PodHttpClient implements AutoCloseable {
     final RunningClock clock;
     final FetchCounters counters;
     final CongestionDetector congestion = new CongestionDetector();
+    final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
@@ -86,6 +88,7 @@ public final class PodHttpClient implements AutoCloseable {
         if (pool == null) {
             pool = new OriginPool(this, exchange.getRules());
             pools.put(pool.rules, pool);
+            backlogMonitor.addPool(pool);
         }
         pool.addExchange(exchange);
     }
@@ -107,6 +110,7 @@ public final class PodHttpClient implements AutoCloseable {
             nextMonitoringNanos = clock.getNanos() + MONITORING_INTERVAL_NANOS;
             monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
         }
+        backlogMonitor.reviewPoolsIfDue(clock.getNanos());
         boolean closedOne = true;
         while (closedOne) {
             closedOne = closeIdleConnection(isNearLimit() ? EVICTION_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
@@ -136,6 +140,15 @@ public final class PodHttpClient implements AutoCloseable {
     static void writeTarget(DocumentUrl url, ByteBuf output) {
         byte[] text = url.text().getBytes(ISO_8859_1);
         output.writeBytes(text, url.pathStart(), text.length - url.pathStart());
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Returns the number of connections with an open request. */
+    int getBusyCount() {
+        return connections.size() - idleConnections.size();
     }
 
     void scheduleDispatch(OriginPool pool, boolean batching) {
@@ -185,6 +198,7 @@ public final class PodHttpClient implements AutoCloseable {
     void removePool(OriginPool pool) {
         pools.remove(pool.rules, pool);
         waitingPools.remove(pool);
+        backlogMonitor.removePool(pool);
     }
 
     void setIdle(Connection connection, boolean idle) {
@@ -203,7 +217,7 @@ public final class PodHttpClient implements AutoCloseable {
         }
     }
 
-    private boolean isNearLimit() {
+    boolean isNearLimit() {
         return resources.getSpareConnectionCount() <= resources.getMaxConnectionCount() / SPARE_FRACTION_DIVISOR;
     }
 

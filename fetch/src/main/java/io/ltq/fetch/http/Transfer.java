@@ -91,7 +91,7 @@ final class Transfer implements Exchange.Handle {
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
         long nowNanos = connection.client.clock.getNanos();
-        connection.client.congestion.recordResponse(sentNanos, nowNanos);
+        connection.pool.recordResponse(sentNanos, nowNanos);
         // With a congestion window of one segment, even a small body follows its head by a round trip.
         lastProgressNanos = Math.max(sentNanos, nowNanos - TOLERATED_TRANSIT_NANOS);
         boundArrival(0);

@@ -8,6 +8,12 @@ package io.ltq.fetch.pod;
  * @param allowed whether the origin is exempt from the address guard
  * @param acceptsBearer whether a bearer token may be sent to it
  * @param http2PriorKnowledge whether a plain connection to it starts with the HTTP/2 preface
+ * @param named whether a pod pattern names it without a wildcard
  */
 public record OriginRules(
-        String origin, boolean blocked, boolean allowed, boolean acceptsBearer, boolean http2PriorKnowledge) {}
+        String origin,
+        boolean blocked,
+        boolean allowed,
+        boolean acceptsBearer,
+        boolean http2PriorKnowledge,
+        boolean named) {}

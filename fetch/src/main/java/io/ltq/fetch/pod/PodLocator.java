@@ -52,7 +52,7 @@ public final class PodLocator {
                         .toList();
                 List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
                         applicable.stream().map(UrlPattern::getPath).toList(), unused -> applicable);
-                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), getRules(origin), shared));
+                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), createRules(origin, true), shared));
             }
         }
         long originShardCount = (long) policy.shardsPerOrigin() * namedOrigins.size();
@@ -95,7 +95,7 @@ public final class PodLocator {
     public PodLocation locatePod(DocumentUrl url) {
         String origin = url.getOrigin();
         NamedOrigin named = namedOrigins.get(origin);
-        OriginRules rules = named == null ? getRules(origin) : named.rules();
+        OriginRules rules = named == null ? createRules(origin, false) : named.rules();
         int originIndex = named == null ? -1 : named.index();
         String identityForm = toIdentityForm(url);
         for (UrlPattern pattern : named == null ? wildcardHostPatterns : named.patterns()) {
@@ -117,9 +117,14 @@ public final class PodLocator {
 
     /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */
     public OriginRules getRules(String origin) {
+        return createRules(origin, namedOrigins.containsKey(origin));
+    }
+
+    private OriginRules createRules(String origin, boolean named) {
         boolean allowed = allowedOrigins.contains(origin);
         boolean blocked = !allowed && (policy.allowedOriginsOnly() || !origin.startsWith("https:"));
-        return new OriginRules(origin, blocked, allowed, bearerOrigins.contains(origin), http2Origins.contains(origin));
+        return new OriginRules(
+                origin, blocked, allowed, bearerOrigins.contains(origin), http2Origins.contains(origin), named);
     }
 
     /**

@@ -29,7 +29,7 @@ final class PodExchange implements Exchange {
     /** The stored response whose entity tag the request carries. */
     private final @Nullable PodResponse revalidated;
 
-    /** When it was sent, on the running clock. */
+    /** When it was sent, or until then when it got its permit, on the running clock. */
     long startNanos;
 
     boolean answered;
@@ -44,6 +44,7 @@ final class PodExchange implements Exchange {
         this.scheduler = scheduler;
         this.request = request;
         pod = request.pod;
+        startNanos = scheduler.clock.getNanos();
         List<HeaderField> fields = request.token == null ? List.of() : request.token.createHeaderFields(request.url);
         String validator = request.stored == null ? null : request.stored.findValidator();
         if (validator != null) {
@@ -79,6 +80,25 @@ final class PodExchange implements Exchange {
         return request.requiresNewConnection;
     }
 
+    /** A process without authority may itself be cut off from the network, so its requests start again later. */
+    @Override
+    public boolean reviewWait(long silenceNanos, long poolDelayNanos) {
+        boolean authorized = isAuthorized();
+        long waitNanos = scheduler.clock.getNanos() - startNanos;
+        if (authorized) {
+            scheduler.stragglers.applyConnectTimeouts(request, Math.min(silenceNanos, waitNanos));
+        }
+        if (!authorized || !request.isNeeded()) {
+            withdrawExchange();
+            return false;
+        }
+        if (poolDelayNanos > 0) {
+            request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(
+                    Math.min(poolDelayNanos, waitNanos), scheduler.clock.getMonotonicNanos()));
+        }
+        return true;
+    }
+
     /**
      * The process can be paused between this check and the write, for longer than its lease. So only one request per
      * pod is let into that gap, and a successor holds one permit back for it.
@@ -97,8 +117,7 @@ final class PodExchange implements Exchange {
                 && !scheduler.discovery.belongsToOtherPod(request)
                 && pod.limiter.tryUseReservation(permitCount, nowNanos);
         if (!permitted) {
-            releaseExchange();
-            scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            withdrawExchange();
             return WriteDecision.WITHDRAW;
         }
         handle = exchangeHandle;
@@ -192,6 +211,11 @@ final class PodExchange implements Exchange {
         requireNonNull(handle).cancelExchange();
         releaseExchange();
         scheduler.coalescer.endRequest(request, scheduler.outcomes::discardWaiter);
+    }
+
+    private void withdrawExchange() {
+        releaseExchange();
+        scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
     }
 
     private void releaseExchange() {

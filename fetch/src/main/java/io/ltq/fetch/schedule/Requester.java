@@ -1,5 +1,7 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.fetch.credential.Credential;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One fetch session as the schedulers of all event loops see it. Thread-safe. */
 public final class Requester {
+    /** A server controls how fast its connections become free, so it must not extend a deadline without bound. */
+    private static final long MAX_POOL_DELAY_NANOS = SECONDS.toNanos(60);
+
     final FetchContext context;
     final @Nullable Credential credential;
     final FetchListener listener;
@@ -19,6 +24,7 @@ public final class Requester {
     private int faultDelayedCount;
     private long faultStartNanos;
     private long endedFaultNanos;
+    private long poolDelayNanos;
 
     /** {@code returnListener}, if present, takes back the unsent requests of shards that another process owns. */
     public Requester(
@@ -46,14 +52,29 @@ public final class Requester {
         closed = true;
     }
 
-    /** Returns the length of the union of the intervals in which a request waited for authority. */
+    /** Returns the length of the union of the intervals in which a request waited for authority or in a pool. */
     public synchronized long getFaultDelayNanos(long nowNanos) {
         return endedFaultNanos + (faultDelayedCount > 0 ? Math.max(0, nowNanos - faultStartNanos) : 0);
     }
 
-    /** Returns false if no request has waited for authority. An owner polls thousands of sessions, so it takes no lock. */
+    /** Returns false if no request has had a fault delay. An owner polls thousands of sessions, so it takes no lock. */
     public boolean wasFaultDelayed() {
         return wasFaultDelayed;
+    }
+
+    public synchronized boolean hasPoolDelay() {
+        return poolDelayNanos > 0;
+    }
+
+    /** Adds the {@code delayNanos} that end at {@code nowNanos} to the fault delay, as far as it does not include them. */
+    synchronized void recordPoolDelay(long delayNanos, long nowNanos) {
+        long uncountedNanos = wasFaultDelayed ? Math.min(delayNanos, nowNanos - faultStartNanos) : delayNanos;
+        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < MAX_POOL_DELAY_NANOS) {
+            poolDelayNanos += uncountedNanos;
+            endedFaultNanos += uncountedNanos;
+            faultStartNanos = nowNanos;
+            wasFaultDelayed = true;
+        }
     }
 
     boolean isClosed() {

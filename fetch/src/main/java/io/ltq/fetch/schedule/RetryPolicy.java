@@ -25,7 +25,7 @@ final class RetryPolicy {
     private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
 
     private static final Set<Failure> NETWORK_FAILURES =
-            Set.of(Failure.CONNECT_TIMEOUT, Failure.UNREACHABLE, Failure.INTERRUPTED, Failure.CONGESTION);
+            Set.of(Failure.UNREACHABLE, Failure.INTERRUPTED, Failure.CONGESTION);
 
     private final PodScheduler scheduler;
 
@@ -74,7 +74,6 @@ final class RetryPolicy {
                 retryWaiters(request, Reason.UNREACHABLE, 0);
             }
             case BLOCKED_ADDRESS -> failWaiters(request, Reason.BLOCKED_ADDRESS);
-            case CONNECT_TIMEOUT -> failWaiters(request, Reason.TIMEOUT);
             case UNREACHABLE -> {
                 scheduler.stragglers.recordUnreachable(request.pod);
                 failWaiters(request, Reason.UNREACHABLE);

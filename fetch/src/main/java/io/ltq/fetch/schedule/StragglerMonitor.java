@@ -60,6 +60,21 @@ final class StragglerMonitor {
         }
     }
 
+    /** Ends the waiters whose fetch timeout has passed while connecting for {@code request} hung for {@code silenceNanos}. */
+    void applyConnectTimeouts(PodRequest request, long silenceNanos) {
+        if (!request.hasWaiters() || silenceNanos < request.getMinTimeoutNanos()) {
+            return;
+        }
+        long nowNanos = scheduler.clock.getMonotonicNanos();
+        request.removeWaiters(
+                waiter -> Math.min(silenceNanos, nowNanos - waiter.joinedAtNanos)
+                        >= MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs()),
+                waiter -> {
+                    scheduler.counters.addCount(FetchCounter.TIMEOUTS, 1);
+                    scheduler.outcomes.completeWaiter(waiter, TIMEOUT);
+                });
+    }
+
     /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
     void recordUnreachable(Pod pod) {
         if (++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {

@@ -187,6 +187,7 @@ public final class AdmissionController implements AutoCloseable {
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
             sampleQueries();
+            policy.recordPoolLoad(sources.poolLoad().get());
             sampleLoad(intervalSeconds);
         } catch (RuntimeException exception) {
             // An exception would cancel the periodic task, after which the backlog would never drain.

@@ -162,6 +162,10 @@ final class AdmissionPolicy {
                 (float) workRate.getRate());
     }
 
+    synchronized void recordPoolLoad(PoolLoad load) {
+        running.setPoolLoad(load);
+    }
+
     synchronized boolean isIdle() {
         return running.getCount() == 0;
     }

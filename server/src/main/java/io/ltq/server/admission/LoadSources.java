@@ -14,4 +14,7 @@ import java.util.function.Supplier;
  * @param queuedRequestCount the requests that wait at this node because their owners hold too many
  */
 public record LoadSources(
-        DoubleSupplier memoryUtilization, Supplier<Map<Member, PeerLoad>> peerLoads, LongSupplier queuedRequestCount) {}
+        DoubleSupplier memoryUtilization,
+        Supplier<Map<Member, PeerLoad>> peerLoads,
+        LongSupplier queuedRequestCount,
+        Supplier<PoolLoad> poolLoad) {}

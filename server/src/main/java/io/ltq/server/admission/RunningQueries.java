@@ -16,6 +16,7 @@ final class RunningQueries {
 
     private final Set<Ticket> tickets = new HashSet<>();
     private final int coreCount;
+    private PoolLoad poolLoad = new PoolLoad(false, 0);
     private int overdueCount;
     private int overdueNormalCount;
 
@@ -29,6 +30,10 @@ final class RunningQueries {
 
     void removeTicket(Ticket ticket) {
         tickets.remove(ticket);
+    }
+
+    void setPoolLoad(PoolLoad load) {
+        poolLoad = load;
     }
 
     void advanceClock(double seconds, boolean isSaturated) {
@@ -48,10 +53,14 @@ final class RunningQueries {
         return tickets.size();
     }
 
-    /** Returns whether too many of the queries that one of {@code priority} competes with are overdue. */
+    /**
+     * Returns whether too many of the queries that one of {@code priority} competes with are overdue, or will be. One provider can
+     * make its queries wait for connections, so that wait counts only if it is widespread.
+     */
     boolean isAccumulating(Priority priority) {
         int count = priority == Priority.NORMAL ? overdueNormalCount : overdueCount;
-        return count > Math.max(coreCount, MAX_OVERDUE_SHARE * tickets.size());
+        return poolLoad.hasWidespreadBacklog()
+                || count - poolLoad.delayedQueryCount() > Math.max(coreCount, MAX_OVERDUE_SHARE * tickets.size());
     }
 
     /** Returns the work of the latest takeovers. A very large query counts only until it is throttled. */

@@ -50,6 +50,9 @@ public final class Frames {
     /** To the executor: session id, nanoseconds of fault delay since the last report. */
     public static final byte FAULT_DELAY = 10;
 
+    /** To the executor: the id of a session whose fault delay includes a wait for a connection. */
+    public static final byte POOL_DELAY = 24;
+
     /** To the executor: the bytes that the oldest unanswered {@link #READ_BODY} asked for. */
     public static final byte BODY_CHUNK = 11;
 

@@ -1,9 +1,11 @@
-package io.ltq.fetch.http;
+package io.ltq.fetch.http.congestion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CongestionControlTest {
@@ -27,6 +29,18 @@ class CongestionControlTest {
     void sharesAttemptsBetweenOriginsWithoutStarvingAny() {
         assertThat(pacer.getAttemptLimit(100, 15)).isEqualTo(16);
         assertThat(pacer.getAttemptLimit(0, 5000)).isEqualTo(10);
+    }
+
+    @Test
+    void reportsNoWidespreadBacklogThatOneOriginCanCause() {
+        Set<String> origins = Set.of("a", "b", "c");
+        PoolBacklog first = new PoolBacklog(origins, Set.of("a"), 100, 100);
+        PoolBacklog second = new PoolBacklog(origins, Set.of("b"), 100, 100);
+        PoolBacklog hanging = new PoolBacklog(origins, Set.of(), 0, 100);
+
+        assertThat(PoolBacklog.isWidespread(List.of(first, second))).isTrue();
+        assertThat(PoolBacklog.isWidespread(List.of(first, first, first))).isFalse();
+        assertThat(PoolBacklog.isWidespread(List.of(first, second, hanging))).isFalse();
     }
 
     @Test

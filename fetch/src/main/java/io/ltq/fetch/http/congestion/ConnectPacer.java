@@ -1,4 +1,4 @@
-package io.ltq.fetch.http;
+package io.ltq.fetch.http.congestion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,7 +7,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * another request into the network. So while connect times show a queue, the pool grows by only a small fraction per
  * round trip. See journal/http-congestion.md. Confined to its event loop.
  */
-final class ConnectPacer {
+public final class ConnectPacer {
+    /** An attempt that makes no progress for this long is replaced, whatever the earlier connect times. */
+    public static final long MAX_REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(3000);
+
     /** Concurrent attempts grow with the established connections, which keeps a burst within a listen backlog. */
     private static final int INITIAL_ATTEMPT_LIMIT = 32;
     /** The origins of one event loop share this many attempts, but each may make {@link #MIN_ATTEMPT_SHARE}. */
@@ -23,17 +26,17 @@ final class ConnectPacer {
     private static final int REPLACEMENT_DELAY_FACTOR = 4;
     private static final long MIN_REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-    private long minConnectNanos = Connector.CONNECT_TIMEOUT_NANOS;
-    private long lastConnectNanos = Connector.CONNECT_TIMEOUT_NANOS;
+    private long minConnectNanos = MAX_REPLACEMENT_DELAY_NANOS;
+    private long lastConnectNanos = MAX_REPLACEMENT_DELAY_NANOS;
 
     /** Records the duration of an attempt that succeeded, or that was replaced while no other succeeded. */
-    void recordConnectTime(long connectNanos) {
+    public void recordConnectTime(long connectNanos) {
         lastConnectNanos = connectNanos;
         minConnectNanos = Math.min(minConnectNanos, connectNanos);
     }
 
     /** Returns how many attempts may be in progress, given the number of the loop's origins that have any. */
-    int getAttemptLimit(int establishedCount, int connectingOriginCount) {
+    public int getAttemptLimit(int establishedCount, int connectingOriginCount) {
         int congestedLimit = Math.min(1 + establishedCount / CONGESTED_CONNECTIONS_PER_ATTEMPT, MAX_ATTEMPT_SHARE);
         if (lastConnectNanos > 2 * minConnectNanos + MAX_QUEUEING_NANOS) {
             return congestedLimit;
@@ -47,9 +50,9 @@ final class ConnectPacer {
      * Returns after how long a plain connection attempt is replaced. A server whose listen backlog is full drops a SYN,
      * and TCP repeats it only after a second.
      */
-    long getReplacementDelayNanos() {
+    public long getReplacementDelayNanos() {
         return Math.min(
                 Math.max(REPLACEMENT_DELAY_FACTOR * lastConnectNanos, MIN_REPLACEMENT_DELAY_NANOS),
-                Connector.CONNECT_TIMEOUT_NANOS);
+                MAX_REPLACEMENT_DELAY_NANOS);
     }
 }

@@ -1,4 +1,4 @@
-package io.ltq.fetch.http;
+package io.ltq.fetch.http.congestion;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Detects a queue in this process's own network path: responses still arrive, but all of them late, whatever their origin.
  * The silence of one origin is then no evidence against it. Confined to its event loop.
  */
-final class CongestionDetector {
+public final class CongestionDetector {
     private static final long LATE_RESPONSE_NANOS = SECONDS.toNanos(1);
     private static final int MIN_LATE_RESPONSE_COUNT = 16;
     private static final long EVIDENCE_LIFETIME_NANOS = SECONDS.toNanos(3);
@@ -14,13 +14,13 @@ final class CongestionDetector {
     private int consecutiveLateCount;
     private long lastResponseNanos;
 
-    void recordResponse(long sentNanos, long nowNanos) {
+    public void recordResponse(long sentNanos, long nowNanos) {
         boolean late = nowNanos - sentNanos >= LATE_RESPONSE_NANOS;
         consecutiveLateCount = late ? Math.min(consecutiveLateCount + 1, MIN_LATE_RESPONSE_COUNT) : 0;
         lastResponseNanos = nowNanos;
     }
 
-    boolean isCongested(long nowNanos) {
+    public boolean isCongested(long nowNanos) {
         return consecutiveLateCount == MIN_LATE_RESPONSE_COUNT
                 && nowNanos - lastResponseNanos < EVIDENCE_LIFETIME_NANOS;
     }

@@ -1,0 +1,96 @@
+package io.ltq.fetch.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.http.congestion.PoolBacklog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Periodically tells the exchanges that wait in one event loop's pools why they wait, and reports the backlog for admission.
+ * An exchange that gets a connection between two reviews costs nothing here. Confined to its event loop.
+ */
+final class BacklogMonitor {
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    /** A burst does not keep a queue non-empty for this long. */
+    private static final long SUSTAINED_BACKLOG_NANOS = SECONDS.toNanos(1);
+    /** Extended deadlines let a backlog grow. One that admission ignores must not take the memory that other origins need. */
+    private static final int MAX_UNREGULATED_WAITING_COUNT = 10_000;
+
+    private final PodHttpClient client;
+    private final Set<OriginPool> monitoredPools = new HashSet<>();
+    private final Set<OriginPool> namedPools = new HashSet<>();
+    private long lastReviewNanos;
+
+    BacklogMonitor(PodHttpClient client) {
+        this.client = client;
+    }
+
+    void addPool(OriginPool pool) {
+        if (pool.rules.named()) {
+            namedPools.add(pool);
+        }
+    }
+
+    void removePool(OriginPool pool) {
+        namedPools.remove(pool);
+    }
+
+    /** Reviews {@code pool} until its queue is empty. */
+    void monitorPool(OriginPool pool) {
+        monitoredPools.add(pool);
+    }
+
+    void reviewPoolsIfDue(long nowNanos) {
+        long intervalNanos = nowNanos - lastReviewNanos;
+        if (intervalNanos < REVIEW_INTERVAL_NANOS) {
+            return;
+        }
+        lastReviewNanos = nowNanos;
+        monitoredPools.removeIf(pool -> pool.getWaitingCount() == 0);
+        client.resources.reportBacklog(client, measureBacklog(nowNanos));
+        int waitingCount =
+                monitoredPools.stream().mapToInt(OriginPool::getWaitingCount).sum();
+        int maxExcusedCount = waitingCount <= MAX_UNREGULATED_WAITING_COUNT || client.resources.hasWidespreadBacklog()
+                ? waitingCount
+                : MAX_UNREGULATED_WAITING_COUNT / monitoredPools.size();
+        for (OriginPool pool : List.copyOf(monitoredPools)) {
+            boolean excused = pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos);
+            long silenceNanos = pool.opener.getSilenceNanos(nowNanos);
+            pool.queue.retainExchanges(exchange -> exchange.reviewWait(silenceNanos, excused ? intervalNanos : 0));
+            pool.overload.recordBacklog(nowNanos);
+            // The limits of an overloaded origin also change with time alone.
+            pool.requestDispatch();
+        }
+    }
+
+    /** Returns false for an origin that holds connections or attempts and does not respond: that wait is its own fault. */
+    private static boolean isLimitedByPool(OriginPool pool, long nowNanos) {
+        return pool.isResponding(nowNanos) || pool.getEstablishedCount() + pool.opener.getAttemptCount() == 0;
+    }
+
+    /** A pool that is merely still growing has none. */
+    private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
+        return pool.getWaitingCount() > 0
+                && nowNanos - pool.backlogStartNanos >= SUSTAINED_BACKLOG_NANOS
+                && (pool.overload.isOverloaded(nowNanos) || client.isNearLimit());
+    }
+
+    private PoolBacklog measureBacklog(long nowNanos) {
+        Set<String> origins = new HashSet<>();
+        Set<String> backloggedOrigins = new HashSet<>();
+        int respondingBusyCount = 0;
+        for (OriginPool pool : namedPools) {
+            origins.add(pool.rules.origin());
+            if (pool.isResponding(nowNanos)) {
+                respondingBusyCount += pool.getBusyCount();
+                if (hasSustainedBacklog(pool, nowNanos)) {
+                    backloggedOrigins.add(pool.rules.origin());
+                }
+            }
+        }
+        return new PoolBacklog(origins, backloggedOrigins, respondingBusyCount, client.getBusyCount());
+    }
+}

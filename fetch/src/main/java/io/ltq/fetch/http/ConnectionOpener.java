@@ -1,0 +1,234 @@
+package io.ltq.fetch.http;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.http.congestion.ConnectPacer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pool's connection attempts. An attempt that hangs is replaced and fails no request: each request compares its own fetch
+ * timeout with {@link #getSilenceNanos}. See journal/fetch-timeouts.md.
+ *
+ * <p>Times are on the running clock. Confined to its event loop.
+ */
+final class ConnectionOpener {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionOpener.class);
+
+    private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
+    /** An attempt that begins this soon after the previous one ended continues its silence. */
+    private static final long MAX_REPLACEMENT_GAP_NANOS = MILLISECONDS.toNanos(200);
+    /** For how long congestion excuses an attempt without progress. */
+    private static final long CONGESTION_GRACE_NANOS = SECONDS.toNanos(15);
+
+    private static final long MAX_RETENTION_NANOS = SECONDS.toNanos(120);
+
+    private final OriginPool pool;
+    private final PodHttpClient client;
+    private final ConnectPacer pacer = new ConnectPacer();
+
+    /** Excludes {@link #retainedAttempt}. */
+    private int activeCount;
+    /** The one replaced attempt that stays open, so that a server that needs longer than the replacement delay is reached. */
+    private @Nullable Attempt retainedAttempt;
+
+    private long silentSinceNanos;
+    /** The most steps that an attempt has completed since the last success. Repeating them is no progress. */
+    private int maxStepCount;
+
+    private long lastFailureNanos = -MAX_REPLACEMENT_GAP_NANOS;
+    private long lastEstablishedNanos = -1;
+    private long congestedUntilNanos;
+
+    ConnectionOpener(OriginPool pool, PodHttpClient client) {
+        this.pool = pool;
+        this.client = client;
+    }
+
+    int getAttemptCount() {
+        return activeCount + (retainedAttempt == null ? 0 : 1);
+    }
+
+    /** Starts attempts until {@code neededCount} are active, as far as pacing allows. Returns false if it must be retried. */
+    boolean openConnections(int neededCount) {
+        int limit = pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount);
+        for (int count = Math.min(neededCount, limit) - activeCount; count > 0 && pool.getWaitingCount() > 0; count--) {
+            if (client.clock.getNanos() < lastFailureNanos + BACKOFF_NANOS
+                    || !client.tryReserveConnection(
+                            pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
+                return false;
+            }
+            long nowNanos = client.clock.updateTime();
+            if (getAttemptCount() == 0 && nowNanos - lastFailureNanos >= MAX_REPLACEMENT_GAP_NANOS) {
+                recordProgress(0, nowNanos);
+            }
+            addActiveCount(1);
+            new Attempt(nowNanos).startConnecting();
+        }
+        return true;
+    }
+
+    /** Returns for how long attempts have made no progress while the origin has sent nothing, less the tolerated transit time. */
+    long getSilenceNanos(long nowNanos) {
+        if (getAttemptCount() == 0 || isPathCongested(nowNanos) || client.congestion.isCongested(nowNanos)) {
+            return 0;
+        }
+        long sinceNanos = Math.max(silentSinceNanos, pool.roundTrips.getLastReceiptNanos());
+        return Math.max(0, nowNanos - sinceNanos - Transfer.TOLERATED_TRANSIT_NANOS);
+    }
+
+    void recordPathCongestion(long nowNanos) {
+        congestedUntilNanos = nowNanos + CONGESTION_GRACE_NANOS;
+    }
+
+    boolean isPathCongested(long nowNanos) {
+        return nowNanos < congestedUntilNanos;
+    }
+
+    private void recordProgress(int stepCount, long nowNanos) {
+        maxStepCount = stepCount;
+        silentSinceNanos = nowNanos;
+    }
+
+    private void addActiveCount(int difference) {
+        client.connectingPoolCount += Integer.signum(activeCount + difference) - Integer.signum(activeCount);
+        activeCount += difference;
+    }
+
+    /** Its steps are DNS, TCP, TLS and the HTTP/2 preface. */
+    private final class Attempt {
+        private final long startNanos;
+        private long stepStartNanos;
+        private int stepCount;
+        private boolean ended;
+        /** Completing it exceptionally abandons the attempt. */
+        private CompletableFuture<?> pendingStep = CompletableFuture.completedFuture(null);
+
+        private @Nullable Future<?> timer;
+
+        Attempt(long startNanos) {
+            this.startNanos = startNanos;
+            stepStartNanos = startNanos;
+        }
+
+        void startConnecting() {
+            scheduleCheck(getReplacementDelayNanos(startNanos));
+            CompletableFuture<Channel> channel =
+                    client.connector.openChannel(pool.rules, TlsContexts.HTTP_2_OR_1, this::recordStep);
+            pendingStep = channel;
+            channel.thenCompose(this::startProtocol).whenComplete(this::endAttempt);
+        }
+
+        private void recordStep() {
+            stepStartNanos = client.clock.updateTime();
+            if (++stepCount > maxStepCount && !ended) {
+                recordProgress(stepCount, stepStartNanos);
+            }
+        }
+
+        private CompletableFuture<Connection> startProtocol(Channel channel) {
+            Connection connection = pool.createConnection(channel);
+            pendingStep = connection.readiness;
+            recordStep();
+            return connection.readiness.whenComplete((ready, error) -> {
+                if (error != null) {
+                    connection.closeConnection(Failure.INTERRUPTED);
+                }
+            });
+        }
+
+        private long getReplacementDelayNanos(long nowNanos) {
+            if (!pool.origin.secure() && !pool.rules.http2PriorKnowledge()) {
+                return pacer.getReplacementDelayNanos();
+            }
+            // A busy server would have to accept the abandoned connection first, and then its replacement.
+            boolean busy =
+                    isPathCongested(nowNanos) || (lastEstablishedNanos > startNanos && pool.isResponding(nowNanos));
+            return busy ? CONGESTION_GRACE_NANOS : ConnectPacer.MAX_REPLACEMENT_DELAY_NANOS;
+        }
+
+        private void scheduleCheck(long delayNanos) {
+            timer = client.eventLoop.schedule(this::checkProgress, delayNanos, NANOSECONDS);
+        }
+
+        private void checkProgress() {
+            long nowNanos = client.clock.updateTime();
+            long remainingNanos = stepStartNanos + getReplacementDelayNanos(nowNanos) - nowNanos;
+            if (remainingNanos > 0 && !client.isClosed()) {
+                scheduleCheck(Math.min(remainingNanos, ConnectPacer.MAX_REPLACEMENT_DELAY_NANOS));
+                return;
+            }
+            boolean acceptedOthers = lastEstablishedNanos >= startNanos;
+            if (!acceptedOthers) {
+                pacer.recordConnectTime(nowNanos - startNanos);
+            }
+            boolean needed = pool.getWaitingCount() > 0 && !acceptedOthers && !client.isClosed();
+            if (needed && nowNanos - startNanos < MAX_RETENTION_NANOS && tryRetainAttempt()) {
+                scheduleCheck(MAX_REPLACEMENT_GAP_NANOS);
+            } else {
+                pendingStep.completeExceptionally(new TimeoutException());
+            }
+        }
+
+        private boolean tryRetainAttempt() {
+            if (retainedAttempt == null) {
+                retainedAttempt = this;
+                addActiveCount(-1);
+                pool.requestDispatch();
+            }
+            return equals(retainedAttempt);
+        }
+
+        private void endAttempt(Connection connection, @Nullable Throwable error) {
+            ended = true;
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            if (equals(retainedAttempt)) {
+                retainedAttempt = null;
+            } else {
+                addActiveCount(-1);
+            }
+            long nowNanos = client.clock.updateTime();
+            if (error == null) {
+                pacer.recordConnectTime(nowNanos - startNanos);
+                pool.roundTrips.recordRoundTrip(startNanos, nowNanos);
+                lastEstablishedNanos = nowNanos;
+                recordProgress(0, nowNanos);
+                pool.addConnection(connection);
+            } else {
+                client.resources.releaseConnection();
+                handleError(requireNonNullElse(error.getCause(), error), nowNanos);
+            }
+            pool.requestDispatch();
+            pool.removeIfUnused();
+        }
+
+        private void handleError(Throwable error, long nowNanos) {
+            LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
+            if (error instanceof TimeoutException) {
+                lastFailureNanos = nowNanos;
+            } else if (error instanceof ChannelException
+                    || lastEstablishedNanos >= startNanos
+                    || pool.getEstablishedCount() > 0) {
+                // This process has no socket, or the server limits its connections.
+                lastFailureNanos = nowNanos;
+                pool.queue.allowReusedConnections();
+            } else {
+                pool.queue.failExchanges(
+                        error instanceof Connector.BlockedAddressException
+                                ? Failure.BLOCKED_ADDRESS
+                                : Failure.UNREACHABLE);
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.ltq.fetch.http.congestion;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Protects an HTTP/1.1 server whose process falls behind while its kernel still accepts connections. Without it, each late
+ * response causes another connection, and each timeout yet another. Only late responses count as overload, never missing ones:
+ * stalled pods and a server that hangs must time out as usual. See journal/http-congestion.md.
+ *
+ * <p>Times are on the running clock. Confined to its event loop.
+ */
+public final class OverloadControl {
+    /** The overload ends after this long without a sign of it and without a request held back. */
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
+    /** For this long after an overload, late responses on new connections suffice as a sign of the next. */
+    private static final long RECURRENCE_NANOS = SECONDS.toNanos(60);
+    /** A server without any response for this long hangs. */
+    private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(5);
+    /** One connection may be opened this often in any case, since the unanswered ones may belong to stalled pods. */
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final int MIN_LATE_ACCEPT_COUNT = 3;
+    private static final int MIN_UNACCEPTED_LIMIT = 4;
+    private static final int OPEN_REQUESTS_PER_UNACCEPTED_CONNECTION = 8;
+
+    private final RequestLimit requestLimit = new RequestLimit();
+    private final AcceptQueueEstimator acceptQueue = new AcceptQueueEstimator();
+    private long overloadedUntilNanos;
+    private long recentlyOverloadedUntilNanos;
+    private long respondingUntilNanos;
+    private long latestAnsweredSentNanos = -1;
+    private long nextProbeNanos;
+    private int lateAcceptCount;
+
+    /** Returns the id of a new connection. {@code accepted} is true if the server has completed a TLS handshake on it. */
+    public long addConnection(boolean accepted, long nowNanos) {
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        long connectionId = acceptQueue.addConnection(nowNanos);
+        if (accepted) {
+            acceptQueue.recordAccepted(connectionId, nowNanos);
+        }
+        return connectionId;
+    }
+
+    /** Records a response head that arrived while {@code openCount} requests were open. */
+    public void recordResponse(long connectionId, long sentNanos, long nowNanos, int openCount) {
+        if (!isOverloaded(nowNanos)) {
+            requestLimit.removeLimit();
+        }
+        respondingUntilNanos = nowNanos + MAX_SILENCE_NANOS;
+        latestAnsweredSentNanos = Math.max(latestAnsweredSentNanos, sentNanos);
+        boolean acceptsLate = false;
+        if (!acceptQueue.isAccepted(connectionId)) {
+            acceptQueue.recordAccepted(connectionId, nowNanos);
+            boolean recurring = nowNanos < recentlyOverloadedUntilNanos && requestLimit.isLate(nowNanos - sentNanos);
+            lateAcceptCount = recurring || hasAcceptBacklog(nowNanos) ? lateAcceptCount + 1 : 0;
+            acceptsLate = lateAcceptCount >= MIN_LATE_ACCEPT_COUNT;
+        }
+        if (requestLimit.recordResponse(sentNanos, nowNanos, openCount) || acceptsLate) {
+            overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
+        }
+    }
+
+    /** Records that requests wait in the pool. Releasing them all at once would overload the server again. */
+    public void recordBacklog(long nowNanos) {
+        if (isOverloaded(nowNanos)) {
+            overloadedUntilNanos = Math.min(nowNanos + RECOVERY_NANOS, respondingUntilNanos);
+            recentlyOverloadedUntilNanos = nowNanos + RECURRENCE_NANOS;
+        }
+    }
+
+    public boolean isOverloaded(long nowNanos) {
+        return nowNanos < overloadedUntilNanos;
+    }
+
+    /** Returns how many requests may be open. */
+    public int getRequestLimit(long nowNanos) {
+        return isOverloaded(nowNanos) ? requestLimit.getLimit() : RequestLimit.UNLIMITED;
+    }
+
+    /** Returns how many connection attempts may be in progress while {@code openCount} requests are open. */
+    public int getAttemptLimit(int openCount, long nowNanos) {
+        if (!isOverloaded(nowNanos) && !(nowNanos < respondingUntilNanos && hasAcceptBacklog(nowNanos))) {
+            return RequestLimit.UNLIMITED;
+        }
+        int unacceptedLimit = Math.max(MIN_UNACCEPTED_LIMIT, openCount / OPEN_REQUESTS_PER_UNACCEPTED_CONNECTION);
+        return (int) Math.max(unacceptedLimit - acceptQueue.getMaxLength(), nowNanos >= nextProbeNanos ? 1 : 0);
+    }
+
+    /** Returns whether the server has accepted {@code connectionId}, and answered a request from {@code timeNanos} or later. */
+    public boolean hasProcessedUntil(long connectionId, long timeNanos) {
+        return acceptQueue.isAccepted(connectionId) && latestAnsweredSentNanos >= timeNanos;
+    }
+
+    private boolean hasAcceptBacklog(long nowNanos) {
+        return requestLimit.isLate(acceptQueue.getBacklogAgeNanos(nowNanos));
+    }
+}

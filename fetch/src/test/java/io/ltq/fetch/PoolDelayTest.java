@@ -1,0 +1,69 @@
+package io.ltq.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.fetch.TestServer.Protocol;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The effect of a wait for a connection on deadlines and on admission. */
+class PoolDelayTest extends LoopbackFixture {
+    private static final int DOCUMENT_COUNT = 3000;
+
+    @Test
+    void extendsDeadlineButReportsNoWidespreadBacklogForOneOrigin() {
+        setLimits(10_000, 8);
+        long startNanos = System.nanoTime();
+        FetchSession session = requestDocuments(startSlowServer());
+
+        await().atMost(30, SECONDS)
+                .failFast(() -> getFetcher().hasWidespreadBacklog())
+                .until(() -> session.getFaultDelayNanos() > MILLISECONDS.toNanos(1500));
+        assertThat(session.getFaultDelayNanos())
+                .as("concurrent waits count once")
+                .isLessThan(System.nanoTime() - startNanos);
+        assertThat(session.hasPoolDelay()).isTrue();
+    }
+
+    @Test
+    void reportsWidespreadBacklogUntilItsQueriesEnd() {
+        setLimits(10_000, 8);
+        List<TestServer> servers = List.of(startSlowServer(), startSlowServer());
+        servers.forEach(server -> fetchDocument(server.getOrigin() + "/first/doc"));
+        servers.forEach(this::requestDocuments);
+        await().atMost(30, SECONDS).until(() -> getFetcher().hasWidespreadBacklog());
+
+        sessions.forEach(FetchSession::close);
+        await().until(() -> !getFetcher().hasWidespreadBacklog() && getFetcher().getOpenDocumentCount() == 0);
+    }
+
+    @Test
+    void extendsNoDeadlineForHangingOriginAndDropsItsAbandonedRequests() {
+        setLimits(10_000, 8);
+        TestServer server = startServer(Protocol.HTTP_1, call -> {});
+        policy = new FetchPolicy(policy.allowedOrigins(), policy.allowedOrigins(), List.of(), List.of(), true);
+        startQuery(createUrls(9, index -> server.getOrigin() + "/" + index), null);
+        await().until(() -> server.calls.size() >= 7);
+        startQuery(List.of(server.getOrigin() + "/abandoned"), null);
+        await().pollDelay(300, MILLISECONDS).until(() -> getFetcher().getOpenDocumentCount() == 10);
+
+        sessions.get(1).close();
+        await().until(() -> getFetcher().getOpenDocumentCount() == 9);
+        assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
+    }
+
+    private TestServer startSlowServer() {
+        return startServer(
+                Protocol.HTTP_1,
+                call -> call.context().executor().schedule(() -> call.sendTurtle(), 100, MILLISECONDS));
+    }
+
+    private FetchSession requestDocuments(TestServer server) {
+        startQuery(createUrls(DOCUMENT_COUNT, index -> server.getOrigin() + "/" + index + "/doc"), null);
+        return sessions.get(sessions.size() - 1);
+    }
+}
