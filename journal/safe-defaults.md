@@ -11,10 +11,12 @@ A service that shares the cluster's issuer receives its users' tokens, and could
 | Require `--audience` | `--issuer` alone is a documented configuration, and every such cluster would stop |
 | Learn the audience from the first token | Whoever calls first decides |
 | Accept only `ltq`, `solid` or no `aud` | A test issuer may set any `aud`, and its tokens cannot be told from another service's |
-| The same, but any audience from an `http://` issuer (chosen) | An `http://` issuer in production stays exposed; the node logs a warning |
+| The same, but any audience from an `http://` issuer (the first choice) | An issuer on plain HTTP inside a private network has real users and other services, and stayed exposed |
+| The same, but only from an `http://` issuer on loopback (chosen) | Another service on the same machine can replay a token of that issuer; the node logs a warning |
 
-The token cannot separate the two cases, but the issuer's URL nearly does: OpenID Connect requires HTTPS, and the keys of a plain HTTP
-issuer are already unprotected. `solid` has to be accepted, because a Solid issuer mints no other. Any pod that receives such a token
+The token cannot separate the two cases, but the issuer's URL nearly does: no user of another machine can log in at a loopback
+URL. The exemption remains because the public contract names no audience, so a test harness may mint any. The simulator's tokens name `solid`
+and do not need it. `solid` has to be accepted, because a Solid issuer mints no other. Any pod that receives such a token
 as a bearer token can therefore use it here too; a DPoP-bound one is refused.
 
 ## The label only in headers

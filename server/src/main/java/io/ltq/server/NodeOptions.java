@@ -38,7 +38,7 @@ public final class NodeOptions {
             paramLabel = "AUD",
             split = ",",
             description =
-                    "Accept only tokens whose aud claim names one of these (default: ltq, solid or no aud claim; any from a plain HTTP issuer).")
+                    "Accept only tokens whose aud claim names one of these (default: ltq, solid or no aud claim; any from a plain HTTP issuer on loopback).")
     List<String> audiences = new ArrayList<>();
 
     @Option(

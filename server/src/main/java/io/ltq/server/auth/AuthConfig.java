@@ -2,6 +2,7 @@ package io.ltq.server.auth;
 
 import java.net.URI;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ public record AuthConfig(
         @Nullable String operatorToken) {
     private static final int MIN_OPERATOR_TOKEN_LENGTH = 16;
     private static final List<String> DEFAULT_AUDIENCES = List.of("ltq", "solid");
+    private static final Pattern LOOPBACK_HTTP_URL =
+            Pattern.compile("http://(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?(/.*)?");
 
     public AuthConfig {
         for (String issuer : issuers) {
@@ -41,8 +44,8 @@ public record AuthConfig(
 
     /**
      * Returns whether a token of {@code issuer} with {@code tokenAudiences} is meant for this service. By default it is
-     * unless it names only other services. OpenID Connect requires HTTPS of a production issuer, so one on plain HTTP is
-     * taken for a test issuer, whose audiences are arbitrary.
+     * unless it names only other services. An issuer on plain HTTP at a loopback address serves no user of another
+     * machine, so it is a development issuer, whose audiences are arbitrary.
      */
     boolean acceptsAudience(String issuer, List<String> tokenAudiences) {
         if (!audiences.isEmpty()) {
@@ -54,7 +57,7 @@ public record AuthConfig(
     }
 
     boolean acceptsAnyAudience(String issuer) {
-        return audiences.isEmpty() && issuer.startsWith("http://");
+        return audiences.isEmpty() && LOOPBACK_HTTP_URL.matcher(issuer).matches();
     }
 
     @Override

@@ -71,7 +71,7 @@ final class TokenVerifier {
                 .build();
         for (String issuer : config.issuers()) {
             if (config.acceptsAnyAudience(issuer)) {
-                LOGGER.warn("Accepting tokens for any audience from the plain HTTP issuer {}; set --audience", issuer);
+                LOGGER.warn("Accepting tokens for any audience from the loopback issuer {}; set --audience", issuer);
             }
             keysByIssuer
                     .computeIfAbsent(normalizeIssuer(issuer), name -> new IssuerKeys(name, client, time))

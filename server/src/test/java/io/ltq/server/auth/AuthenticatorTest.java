@@ -65,7 +65,15 @@ class AuthenticatorTest {
         "https://id.example, mail, mail, true",
         "https://id.example, mail, solid, false",
         "https://id.example, mail, , false",
-        "http://id.example, , mail, true",
+        "http://id.example, , mail, false",
+        "http://id.example, , solid, true",
+        "http://localhost.example, , mail, false",
+        "http://127.0.0.1.example, , mail, false",
+        "https://localhost, , mail, false",
+        "http://localhost:3000/, , mail, true",
+        "http://127.0.0.1:9000, , mail, true",
+        "http://[::1]:9000/realm, , mail, true",
+        "http://127.0.0.1:9000, ltq, mail, false",
         "http://id.example, ltq, mail, false"
     })
     void acceptsOnlyAudiencesOfThisService(
