@@ -9,7 +9,6 @@ import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
-import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
@@ -84,7 +83,7 @@ final class Node implements AutoCloseable {
         TimeSource time = TimeSource.SYSTEM;
         int coreCount = Runtime.getRuntime().availableProcessors();
         EventLoopGroup networkLoops = createEventLoops(coreCount - coreCount / 4, "ltq-network");
-        EventLoopGroup queryLoops = createEventLoops(coreCount - coreCount / 2, "ltq-query");
+        EventLoopGroup queryLoops = createEventLoops(EventLoops.countQueryLoops(coreCount), "ltq-query");
 
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
@@ -101,12 +100,7 @@ final class Node implements AutoCloseable {
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
                 peerConfig, membership, LocalFetcher.of(podFetcher), () -> loadSource.get(), networkLoops, time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
-        engine = new QueryEngine(
-                EngineConfig.DEFAULT,
-                (context, listener) -> regulateSession(fetcher.openSession(context, listener)),
-                time,
-                this::selectEventLoop,
-                parsers);
+        engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, time, this::selectEventLoop, parsers);
 
         LOG.info(
                 "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
@@ -226,10 +220,6 @@ final class Node implements AutoCloseable {
 
     private ScheduledExecutorService selectEventLoop() {
         return admission.selectEventLoop();
-    }
-
-    private FetchSession regulateSession(FetchSession session) {
-        return admission.regulateSession(session);
     }
 
     private NodeLoad getLoad() {

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import java.util.concurrent.ScheduledExecutorService;
@@ -11,6 +12,12 @@ record EngineServices(
         LoaderResources loaderResources,
         EngineStatistics statistics,
         Supplier<? extends ScheduledExecutorService> queryThreads) {
+    EngineServices withFetcher(DocumentFetcher fetcher) {
+        LoaderResources resources =
+                new LoaderResources(fetcher, loaderResources.indexCache(), loaderResources.permits(), getTimeSource());
+        return new EngineServices(config, resources, statistics, queryThreads);
+    }
+
     TimeSource getTimeSource() {
         return loaderResources.timeSource();
     }

@@ -14,14 +14,14 @@ import java.util.Map;
  * @param workingBytes the estimated heap that is released when the query stops
  * @param cpuNanos the time for which the query has run on its thread in this process
  */
-record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingBytes, long cpuNanos) {
+record ExecutionSnapshot(int[] outcomeCounts, int urlCount, int pendingCount, long workingBytes, long cpuNanos) {
     static final ExecutionSnapshot EMPTY = ofCounts(Map.of(), 0);
 
     static ExecutionSnapshot ofCounts(Map<Outcome, Integer> counts, long cpuNanos) {
         int[] outcomeCounts = Arrays.stream(Outcome.values())
                 .mapToInt(outcome -> counts.getOrDefault(outcome, 0))
                 .toArray();
-        return new ExecutionSnapshot(outcomeCounts, 0, 0, cpuNanos);
+        return new ExecutionSnapshot(outcomeCounts, Arrays.stream(outcomeCounts).sum(), 0, 0, cpuNanos);
     }
 
     static ExecutionSnapshot ofDocuments(DocumentTable documents, int maxDocuments, long workingBytes) {
@@ -31,11 +31,12 @@ record ExecutionSnapshot(int[] outcomeCounts, int pendingCount, long workingByte
             settledCount += count;
         }
         int maxSettledCount = Math.min(documents.getSize(), maxDocuments + outcomeCounts[Outcome.SKIPPED.ordinal()]);
-        return new ExecutionSnapshot(outcomeCounts, maxSettledCount - settledCount, workingBytes, 0);
+        return new ExecutionSnapshot(
+                outcomeCounts, documents.getSize(), maxSettledCount - settledCount, workingBytes, 0);
     }
 
     ExecutionSnapshot withCpuNanos(long newCpuNanos) {
-        return new ExecutionSnapshot(outcomeCounts, pendingCount, workingBytes, newCpuNanos);
+        return new ExecutionSnapshot(outcomeCounts, urlCount, pendingCount, workingBytes, newCpuNanos);
     }
 
     int getCount(Outcome outcome) {

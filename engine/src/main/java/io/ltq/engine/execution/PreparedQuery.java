@@ -46,6 +46,11 @@ public final class PreparedQuery {
         return rule.reachability();
     }
 
+    /** Returns how many links in sequence the rule can follow from a seed, or {@code maxDepth} if that is less. */
+    public int computeLinkDepth(int maxDepth) {
+        return rule.links().computeDepth(maxDepth);
+    }
+
     /** Describes the compiled rule, and which operators stream or wait. */
     public String describePlan() {
         return rule.describeRule() + "\nOperators:\n" + plan.describeOperators().indent(2);

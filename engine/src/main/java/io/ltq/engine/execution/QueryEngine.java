@@ -9,6 +9,7 @@ import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryHeader;
 import io.ltq.engine.record.RecordReader;
 import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.engine.traversal.loading.ExpansionPermits;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts queries, and resumes them from their logs. It does no I/O and owns no thread. Thread-safe. */
@@ -45,6 +47,19 @@ public final class QueryEngine {
                 new ExpansionPermits(config.getExpansionPermitCount()),
                 timeSource);
         services = new EngineServices(config, loaderResources, new EngineStatistics(), queryThreads);
+    }
+
+    private QueryEngine(EngineServices services, Executor backgroundPool) {
+        this.services = services;
+        this.backgroundPool = backgroundPool;
+    }
+
+    /** Returns a view of this engine that passes the fetch sessions of its queries through {@code decorator}. */
+    public QueryEngine withSessionDecorator(UnaryOperator<FetchSession> decorator) {
+        DocumentFetcher fetcher = services.loaderResources().fetcher();
+        return new QueryEngine(
+                services.withFetcher((context, listener) -> decorator.apply(fetcher.openSession(context, listener))),
+                backgroundPool);
     }
 
     /** Returns a read-only view of a log. It is abandoned unless the records include the query's end. */

@@ -71,6 +71,12 @@ public interface QueryHandle {
     /** Returns the time for which the query has run on its thread in this process. */
     long getCpuNanos();
 
+    /** Returns the number of URLs reached so far, including those beyond {@code maxDocuments}. */
+    int getUrlCount();
+
+    /** Returns whether evaluation has taken far more steps than the number of URLs explains. */
+    boolean isComputeBound();
+
     /** Ends a running query as partial. */
     void cancelQuery();
 

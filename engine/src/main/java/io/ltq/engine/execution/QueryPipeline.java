@@ -22,6 +22,11 @@ final class QueryPipeline {
     private static final int STEPS_PER_ROUND = 2048;
     private static final long DEADLINE_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** With more steps than this and {@link #MAX_ORDINARY_STEPS_PER_URL} allow, evaluation is the query's main cost. */
+    private static final long MAX_ORDINARY_STEPS = 64L * STEPS_PER_ROUND;
+
+    private static final long MAX_ORDINARY_STEPS_PER_URL = 1024;
+
     private enum Phase {
         /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
         RESTORING,
@@ -47,6 +52,7 @@ final class QueryPipeline {
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
     private boolean hasTraversedInSlice;
+    private long fullRoundCount;
     private long baseDeadlineNanos;
     private long engineDelayNanos;
     private long deadlineUpdatedAtNanos;
@@ -189,6 +195,10 @@ final class QueryPipeline {
         hasEvaluatorWork = evaluator.runSlice(STEPS_PER_ROUND);
         if (!hasEvaluatorWork) {
             traversal.onEvaluatorIdle();
+        } else if (++fullRoundCount * STEPS_PER_ROUND
+                > MAX_ORDINARY_STEPS
+                        + MAX_ORDINARY_STEPS_PER_URL * traversal.getDocuments().getSize()) {
+            context.state().markComputeBound();
         }
         boolean isPreview = phase == Phase.TRAVERSING && previews.isComputing();
         timings.finishActivity(isPreview ? QueryTimings.Activity.PREVIEWS : QueryTimings.Activity.EVALUATION);

@@ -43,6 +43,7 @@ final class QueryState implements QueryHandle {
 
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
+    private volatile boolean isComputeBound;
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
@@ -84,6 +85,10 @@ final class QueryState implements QueryHandle {
 
     void publishSnapshot(ExecutionSnapshot newSnapshot) {
         snapshot = newSnapshot;
+    }
+
+    void markComputeBound() {
+        isComputeBound = true;
     }
 
     /** Publishes the durable {@code newEnding} or, if that is null, abandonment. */
@@ -178,6 +183,16 @@ final class QueryState implements QueryHandle {
     @Override
     public long getCpuNanos() {
         return snapshot.cpuNanos();
+    }
+
+    @Override
+    public int getUrlCount() {
+        return snapshot.urlCount();
+    }
+
+    @Override
+    public boolean isComputeBound() {
+        return isComputeBound;
     }
 
     @Override

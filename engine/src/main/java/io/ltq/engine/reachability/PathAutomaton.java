@@ -83,6 +83,22 @@ public final class PathAutomaton implements LinkRule {
         return lines;
     }
 
+    @Override
+    public int computeDepth(int maxDepth) {
+        List<Integer> states = starts.stream().map(Start::state).distinct().toList();
+        for (int depth = 0; depth < maxDepth; depth++) {
+            states = states.stream()
+                    .flatMap(state -> getTransitions(state).stream())
+                    .map(Transition::targetState)
+                    .distinct()
+                    .toList();
+            if (states.isEmpty()) {
+                return depth;
+            }
+        }
+        return maxDepth;
+    }
+
     /** All symbols of a transition have one direction, and there is one symbol unless the step is a negated set. */
     private String describeSymbols(BitSet symbols) {
         int firstSymbol = symbols.nextSetBit(0);

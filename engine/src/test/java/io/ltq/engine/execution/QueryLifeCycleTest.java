@@ -122,6 +122,22 @@ class QueryLifeCycleTest {
         assertThat(scheduler.getElapsedMillis()).isBetween(expectedMillis, expectedMillis + 50);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"?a, ?b ; false", "?a, ?b, ?c ; true"})
+    void reportsWhetherItIsComputeBound(String objects, boolean expectedComputeBound) {
+        web.putTurtle(
+                "me",
+                IntStream.range(0, 80).mapToObj(Integer::toString).collect(Collectors.joining(", ", "<me> :n ", " .")));
+
+        QueryHandle query =
+                simulation.finishQuery(startQuery("SELECT (COUNT(*) AS ?count) { <me> :n " + objects + " }"));
+
+        assertThat(query.isComputeBound()).isEqualTo(expectedComputeBound);
+        assertThat(query.getUrlCount()).isOne();
+    }
+
     @Test
     void crossProductFailsDurablyAtMemoryLimit() {
         web.putTurtle(

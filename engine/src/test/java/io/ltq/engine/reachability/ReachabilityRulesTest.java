@@ -45,6 +45,22 @@ class ReachabilityRulesTest {
                 .containsExactlyInAnyOrder(expectedPaths.split(" ", -1));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            <a> :p ?x                 ; 0
+            <a> :p ?x . ?x :name ?n   ; 1
+            <a> :p [ :q [ :r ?x ] ]   ; 2
+            <a> :p+ ?x                ; 4
+            <a> :p/:p/:p/:p/:p/:p ?x  ; 4
+            """)
+    void computesLinkDepthUpToMaximum(String patterns, int expectedDepth) {
+        QueryRequest request =
+                Simulation.createRequest("SELECT * { " + patterns + " }").build();
+
+        assertThat(simulation.getEngine().prepareQuery(request).computeLinkDepth(4))
+                .isEqualTo(expectedDepth);
+    }
+
     @Test
     void walksDocumentAgainInLaterStateWithoutSecondRequest() {
         web.putTurtle("a", "<a> :p <b> ; :r <c> .");

@@ -6,6 +6,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
+import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -40,6 +41,11 @@ public final class AdmissionController implements AutoCloseable {
 
         private Permit(Ticket ticket) {
             this.ticket = ticket;
+        }
+
+        /** Wraps the query's fetch session; see {@link RegulatedSession}. */
+        public FetchSession regulateSession(FetchSession session) {
+            return new RegulatedSession(session, ticket::isThrottled, throttle, overloadClock, System::nanoTime);
         }
 
         /** Accounts for {@code query} until it stops. */
@@ -99,9 +105,20 @@ public final class AdmissionController implements AutoCloseable {
 
     /** Returns a peer that should run {@code submission} instead of this node, or null. */
     public @Nullable Member findLessLoadedPeer(Submission submission) {
-        Peer peer = peerSelector.selectPeer(
-                policy, policy.getPriority(submission), readyPeers, Peer::report, ThreadLocalRandom.current());
+        Peer peer = peerSelector.selectPeer(policy, submission, readyPeers, Peer::report, ThreadLocalRandom.current());
         return peer == null ? null : peer.member();
+    }
+
+    /** Returns false if {@link #addTemplate} should precede the decision on {@code submission}. */
+    public boolean containsTemplate(Submission submission) {
+        return policy.containsTemplate(submission);
+    }
+
+    /** Derives a first estimate for queries like {@code submission} from its compiled {@code query}. */
+    public void addTemplate(Submission submission, PreparedQuery query) {
+        policy.addTemplate(
+                submission,
+                new QueryTemplate(query.getSeeds().size(), query.computeLinkDepth(QueryTemplate.MAX_LINK_DEPTH)));
     }
 
     /** Returns whether the first queries like {@code submission} have started too recently to predict its cost. */
@@ -152,11 +169,6 @@ public final class AdmissionController implements AutoCloseable {
 
     public LoadReport getLoadReport() {
         return policy.createReport();
-    }
-
-    /** Wraps the fetch session of one query; see {@link RegulatedSession}. */
-    public FetchSession regulateSession(FetchSession session) {
-        return new RegulatedSession(session, throttle, overloadClock, System::nanoTime);
     }
 
     public double getLagSeconds() {
@@ -242,7 +254,8 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private static boolean isTruncated(QueryHandle query) {
-        if (!(query.getTerminalEvent() instanceof QueryEvent.End end)) {
+        if (!(query.getTerminalEvent() instanceof QueryEvent.End end)
+                || !end.unreadSeeds().isEmpty()) {
             return true;
         }
         int unfinishedCount =

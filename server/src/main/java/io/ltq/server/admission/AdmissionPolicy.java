@@ -26,7 +26,13 @@ final class AdmissionPolicy {
     private static final double SATURATED_PRESSURE = 0.6;
 
     /** Accepted queries of any size must end, also while others use the whole rate limit. */
-    private static final double MIN_SPARE_SHARE = 0.15;
+    private static final double MIN_SPARE_SHARE = 0.1;
+
+    /** The part of the rate limit that throttled queries leave unused, for the bursts of the others. */
+    private static final double HEADROOM_SHARE = 0.2;
+
+    /** The remaining work of throttled queries, in seconds of the rate limit, from which further ones are refused. */
+    private static final double MAX_THROTTLED_SECONDS = 10;
 
     private static final double AVERAGING_SECONDS = 0.5;
     private static final double MAX_DELAY_SECONDS = 0.3;
@@ -43,6 +49,7 @@ final class AdmissionPolicy {
     private final RunningQueries running;
     private final RateController rateController;
     private final WorkBacklog backlog = new WorkBacklog();
+    private final ComputationBacklog computation;
     private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
             .maximumSize(MAX_TEMPLATE_COUNT)
             .executor(Runnable::run)
@@ -59,7 +66,16 @@ final class AdmissionPolicy {
         this.targets = targets;
         delay = new DelayFilter(targets.getDelaySeconds());
         running = new RunningQueries(coreCount);
+        computation = new ComputationBacklog(EventLoops.countQueryLoops(coreCount), targets.utilization());
         rateController = new RateController(coreCount, targets);
+    }
+
+    synchronized boolean containsTemplate(Submission submission) {
+        return templates.getIfPresent(submission.templateHash()) != null;
+    }
+
+    synchronized void addTemplate(Submission submission, QueryTemplate template) {
+        templates.asMap().putIfAbsent(submission.templateHash(), template);
     }
 
     /** Returns whether a query must wait until the running instances of its template have shown their size. */
@@ -69,10 +85,19 @@ final class AdmissionPolicy {
 
     synchronized Priority getPriority(Submission submission) {
         QueryTemplate template = getTemplate(submission);
-        return template.isUnmeasuredBurst()
+        return running.isNewTemplateBurst(template)
                 ? Priority.LOW
                 : backlog.getPriority(
-                        submission.user(), template.predictWork(submission.maxDocuments(), QueryUsage.NONE));
+                        submission.user(), template.predictCost(submission).getWork());
+    }
+
+    /** Returns whether {@code submission} would be accepted now. */
+    synchronized boolean hasRoom(Submission submission) {
+        Priority priority = getPriority(submission);
+        QueryCost cost = getTemplate(submission).predictCost(submission);
+        return hasRoom(priority)
+                && computation.hasRoom(priority, cost.computationSeconds())
+                && (!cost.isVeryLarge() || running.computeVeryLargeWork() < MAX_THROTTLED_SECONDS * getBurstRate());
     }
 
     /** Returns whether a query of {@code priority} would be accepted now. */
@@ -89,7 +114,7 @@ final class AdmissionPolicy {
 
     /** Returns a ticket, or null if the query is refused. */
     synchronized @Nullable Ticket tryAdmitQuery(Submission submission) {
-        return hasRoom(getPriority(submission)) ? admitQuery(submission) : null;
+        return hasRoom(submission) ? admitQuery(submission) : null;
     }
 
     /** Returns whether a takeover may start now. Takeovers ignore the backlog, so they displace new queries. */
@@ -106,32 +131,33 @@ final class AdmissionPolicy {
 
     /** Admits a query whatever the load. */
     synchronized Ticket admitQuery(Submission submission) {
-        Ticket ticket = new Ticket(submission, getPriority(submission), getTemplate(submission));
-        ticket.template.recordStartedQuery();
+        QueryTemplate template = getTemplate(submission);
+        Ticket ticket = new Ticket(submission, getPriority(submission), template, running.isNewTemplateBurst(template));
+        template.recordStartedQuery();
         running.addTicket(ticket);
-        workRate.addWork(QueryUsage.OVERHEAD_WORK);
+        workRate.addWork(QueryCost.OVERHEAD_WORK);
         recordUsage(ticket, QueryUsage.NONE);
         return ticket;
     }
 
     synchronized void recordUsage(Ticket ticket, QueryUsage usage) {
-        double work = Math.max(0, usage.getCompletedWork() - ticket.usage.getCompletedWork());
+        double work =
+                Math.max(0, usage.getCost().getWork() - ticket.usage.getCost().getWork());
         workRate.addWork(work);
-        unthrottledWorkRate.addWork(usage.getKnownCount() <= WorkBacklog.MAX_NORMAL_WORK ? work : 0);
-        ticket.usage = usage;
-        ticket.template.recordRunningQuery(usage, ticket.unsaturatedSeconds);
-        setCharge(
-                ticket, Math.max(ticket.charge, ticket.template.predictWork(ticket.submission.maxDocuments(), usage)));
+        unthrottledWorkRate.addWork(ticket.isThrottled(usage.getUrlCount()) ? 0 : work);
+        computation.recordUsage(ticket.usage, usage);
+        setCharge(ticket, ticket.recordUsage(usage));
     }
 
     /** Ends the use of {@code ticket}; {@code truncated} is true for a query that stopped early. */
     synchronized void releaseTicket(Ticket ticket, boolean truncated) {
-        ticket.template.recordStoppedQuery(ticket.usage, truncated);
-        setCharge(ticket, ticket.usage.getCompletedWork());
+        ticket.template.recordStoppedQuery(ticket.submission, ticket.usage, truncated);
+        setCharge(ticket, ticket.usage.getCost());
         running.removeTicket(ticket);
         if (isIdle()) {
             // All admitted work is done, however low the rate limit is.
             backlog.clear();
+            computation.clear();
         }
     }
 
@@ -142,10 +168,8 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), intervalSeconds);
         memoryUtilization = sample.memoryUtilization();
         delay.addSample(sample.delaySeconds());
-        running.advanceClock(
-                intervalSeconds,
-                utilization.getMean() >= targets.utilization() || delay.getDelaySeconds() >= targets.getDelaySeconds());
-
+        running.advanceClock(intervalSeconds);
+        computation.advanceClock(intervalSeconds);
         cluster = new ClusterLoad(createReport(), peerReports);
         rateController.recordLoad(intervalSeconds, cluster);
         for (Priority priority : Priority.values()) {
@@ -174,9 +198,11 @@ final class AdmissionPolicy {
         return rateController.getMeanRateLimit();
     }
 
-    /** Returns the documents per second that are left for this node's very large queries. */
+    /** Returns the documents per second that are left for this node's throttled queries. */
     synchronized double getSpareRate() {
-        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - unthrottledWorkRate.getRate());
+        double usedRate = unthrottledWorkRate.getRate();
+        double headroom = Math.min(usedRate, HEADROOM_SHARE * getRateLimit());
+        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - usedRate - headroom);
     }
 
     synchronized double getClusterDelaySeconds() {
@@ -204,11 +230,12 @@ final class AdmissionPolicy {
     }
 
     private QueryTemplate getTemplate(Submission submission) {
-        return templates.get(submission.templateHash(), hash -> new QueryTemplate());
+        return templates.get(submission.templateHash(), hash -> new QueryTemplate(1, 1));
     }
 
-    private void setCharge(Ticket ticket, double charge) {
-        backlog.replaceCharge(ticket.submission.user(), ticket.priority, ticket.charge, charge);
+    private void setCharge(Ticket ticket, QueryCost charge) {
+        backlog.replaceCharge(ticket.submission.user(), ticket.priority, ticket.charge.getWork(), charge.getWork());
+        computation.replaceCharge(ticket.priority, ticket.charge.computationSeconds(), charge.computationSeconds());
         ticket.charge = charge;
     }
 }

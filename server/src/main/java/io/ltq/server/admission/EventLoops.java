@@ -10,4 +10,8 @@ import java.util.concurrent.ScheduledExecutorService;
  * @param networkLoops serve the connections to pods and peers
  */
 public record EventLoops(
-        List<? extends ScheduledExecutorService> queryLoops, List<? extends ScheduledExecutorService> networkLoops) {}
+        List<? extends ScheduledExecutorService> queryLoops, List<? extends ScheduledExecutorService> networkLoops) {
+    public static int countQueryLoops(int coreCount) {
+        return coreCount - coreCount / 2;
+    }
+}

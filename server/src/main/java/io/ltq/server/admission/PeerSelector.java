@@ -25,14 +25,15 @@ final class PeerSelector {
     /** Returns the one of {@code peers} that should run a query instead of the node of {@code policy}, or null. */
     <P> @Nullable P selectPeer(
             AdmissionPolicy policy,
-            Priority priority,
+            Submission submission,
             List<P> peers,
             Function<P, LoadReport> reports,
             RandomGenerator random) {
+        Priority priority = policy.getPriority(submission);
         if (policy.isClusterSaturated(priority)) {
             return null;
         }
-        double lowestCost = policy.hasRoom(priority)
+        double lowestCost = policy.hasRoom(submission)
                 ? computeCost(policy.createReport(), priority) - FORWARDING_COST
                 : Double.POSITIVE_INFINITY;
         P selected = null;

@@ -5,31 +5,43 @@ import io.ltq.api.Reachability;
 import java.util.Objects;
 
 /**
- * The expected size of the queries that differ only in their IRIs, strings and numbers. An application sends a few
+ * The expected cost of the queries that differ only in their IRIs, strings and numbers. An application sends a few
  * templates many times, so earlier instances predict the cost of the next. Guarded by the policy's lock.
  */
 final class QueryTemplate {
-    /** May be low, because only a few instances are admitted before their size shows. */
-    private static final int INITIAL_DOCUMENT_COUNT = 20;
+    /** A rule that follows this many links in sequence gets {@link #MAX_INITIAL_DOCUMENT_COUNT}. */
+    static final int MAX_LINK_DEPTH = 4;
 
-    /** A running query that has discovered this many documents is expected to reach {@link #LARGE_DOCUMENT_COUNT}. */
-    private static final int FAN_OUT_DOCUMENT_COUNT = 500;
+    /** A query that has reached this many URLs is not small. */
+    static final int FAN_OUT_URL_COUNT = 500;
 
-    private static final int LARGE_DOCUMENT_COUNT = 10_000;
+    /** Assumed of a template that is known to fan out, or to be compute-bound, but not by how much. */
+    static final QueryCost LARGE_COST = QueryCost.of(10_000, 0, 0.1);
 
-    /** A query that has not fanned out in this time, with CPU to spare, waits for a slow pod or computes. */
+    private static final int ASSUMED_LINKS_PER_DOCUMENT = 7;
+
+    /** Lets an idle node accept a few dozen queries that may be of any size. See journal/expensive-queries.md. */
+    private static final int MAX_INITIAL_DOCUMENT_COUNT = 2_000;
+
+    /** A query that has neither fanned out nor computed in this time waits for a slow pod. */
     private static final double OBSERVATION_SECONDS = 2;
 
-    /** The mean covers smaller deviations. Charging those at once, and refunding others at their end, overcharges. */
-    private static final double OUTLIER_FACTOR = 2.5;
+    private final CostHistory history = new CostHistory();
 
-    private static final int AVERAGED_QUERY_COUNT = 16;
+    /** The estimate until an instance has ended. */
+    private QueryCost provisionalCost;
 
-    private double expectedDocumentCount = INITIAL_DOCUMENT_COUNT;
-    private double expectedComputation;
-    private int endedQueryCount;
+    /** Whether {@link #provisionalCost} is high enough, or well enough founded, to admit a burst by it. */
+    private boolean hasSafeEstimate;
+
+    private boolean isNew = true;
     private int runningQueryCount;
-    private boolean sizeObserved;
+
+    QueryTemplate(int seedCount, int linkDepth) {
+        double documentCount = seedCount * Math.pow(ASSUMED_LINKS_PER_DOCUMENT, linkDepth);
+        provisionalCost = QueryCost.of(Math.min(documentCount, MAX_INITIAL_DOCUMENT_COUNT), 0, 0);
+        hasSafeEstimate = documentCount >= MAX_INITIAL_DOCUMENT_COUNT;
+    }
 
     /** Hashes the template of {@code request} without parsing it. A collision only merges two estimates. */
     static int computeHash(QueryRequest request) {
@@ -55,54 +67,46 @@ final class QueryTemplate {
         return hash;
     }
 
-    /** Returns the expected total work of an instance that has reached {@code usage}. */
-    double predictWork(int maxDocuments, QueryUsage usage) {
-        boolean isOutlier = usage.getKnownCount() > OUTLIER_FACTOR * expectedDocumentCount;
-        return QueryUsage.OVERHEAD_WORK
-                + Math.min(maxDocuments, isOutlier ? usage.getKnownCount() : expectedDocumentCount)
-                + Math.max(usage.getComputation(), expectedComputation);
+    QueryCost predictCost(Submission submission) {
+        QueryCost cost = history.isEmpty() ? provisionalCost : history.predictCost(submission.user());
+        return cost.limitDocuments(submission.maxDocuments());
     }
 
-    /** Returns the number of running instances while nothing shows yet whether they are large, and 0 afterwards. */
+    /** Returns true until an instance has ended that was not very large. */
+    boolean isNew() {
+        return isNew;
+    }
+
+    boolean hasRunningQueries() {
+        return runningQueryCount > 0;
+    }
+
+    /** Returns the number of running instances while they are only assumed to be small, and 0 otherwise. */
     int countUnobservedQueries() {
-        return sizeObserved ? 0 : runningQueryCount;
-    }
-
-    /** Returns whether an instance is running and none has ended, so that further ones may cost anything. */
-    boolean isUnmeasuredBurst() {
-        return endedQueryCount == 0 && runningQueryCount > 0;
+        return hasSafeEstimate ? 0 : runningQueryCount;
     }
 
     void recordStartedQuery() {
         runningQueryCount++;
     }
 
-    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
-        boolean fannedOut = usage.getKnownCount() >= FAN_OUT_DOCUMENT_COUNT;
-        sizeObserved |= fannedOut || unsaturatedSeconds >= OBSERVATION_SECONDS;
-        if (fannedOut && endedQueryCount == 0) {
-            expectedDocumentCount =
-                    Math.max(expectedDocumentCount, Math.max(LARGE_DOCUMENT_COUNT, usage.getKnownCount()));
-        }
-        if (sizeObserved && endedQueryCount == 0) {
-            // Further instances no longer wait, and each that is admitted postpones the end of the first.
-            expectedComputation = Math.max(expectedComputation, usage.getComputation());
-        }
+    void recordRunningQuery(QueryUsage usage, double ageSeconds) {
+        boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
+        hasSafeEstimate |= hasFannedOut || usage.isComputeBound() || ageSeconds >= OBSERVATION_SECONDS;
+        provisionalCost = new QueryCost(
+                (hasFannedOut ? LARGE_COST : provisionalCost).traversalWork(),
+                0,
+                (usage.isComputeBound() ? LARGE_COST : provisionalCost).computationSeconds());
     }
 
     /** The usage of a query that was {@code truncated} is only a lower bound. */
-    void recordStoppedQuery(QueryUsage usage, boolean truncated) {
-        int documentCount = usage.fetchedCount();
-        double computation = usage.getComputation();
+    void recordStoppedQuery(Submission submission, QueryUsage usage, boolean truncated) {
         runningQueryCount--;
-        if (truncated && documentCount < expectedDocumentCount) {
-            return;
-        }
-        sizeObserved = true;
-        endedQueryCount = Math.min(endedQueryCount + 1, AVERAGED_QUERY_COUNT);
-        expectedDocumentCount += (documentCount - expectedDocumentCount) / endedQueryCount;
-        if (!truncated || computation > expectedComputation) {
-            expectedComputation += (computation - expectedComputation) / endedQueryCount;
+        QueryCost cost = usage.getCost();
+        if (!truncated || cost.getWork() > predictCost(submission).getWork()) {
+            hasSafeEstimate = true;
+            isNew &= cost.isVeryLarge();
+            history.recordCost(submission.user(), cost);
         }
     }
 }

@@ -5,46 +5,49 @@ import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
 
 /**
- * What one query has used so far, and its conversion to work, whose unit is the cost of one document.
+ * What one query has used so far.
  *
  * @param fetchedCount the documents with an outcome other than {@code skipped}
+ * @param skippedCount the URLs that are skipped or beyond the budget
  */
-record QueryUsage(int fetchedCount, int pendingCount, int skippedCount, long cpuNanos) {
-    static final QueryUsage NONE = new QueryUsage(0, 0, 0, 0);
+record QueryUsage(int fetchedCount, int pendingCount, int skippedCount, long cpuNanos, boolean isComputeBound) {
+    static final QueryUsage NONE = new QueryUsage(0, 0, 0, 0, false);
 
-    /** The fixed cost of compiling, logging and streaming a query. */
-    static final int OVERHEAD_WORK = 20;
+    /** Catches the queries whose steps are few but long. Traversal stays below it even on a cold JVM. */
+    private static final double MAX_TRAVERSAL_NANOS = 1e9;
 
-    /** Even a URL that is never fetched is interned, joined and listed in the manifest. */
-    static final double WORK_PER_URL = 0.125;
-
-    /** A query's CPU time beyond this per document is computation. Traversal stays below it even on a cold JVM. */
-    private static final double MAX_TRAVERSAL_NANOS_PER_DOCUMENT = 1e6;
-
-    /** Converts computation to work; see journal/independent-check.md. */
-    private static final double COMPUTATION_NANOS_PER_DOCUMENT = 50e3;
+    private static final double MAX_TRAVERSAL_NANOS_PER_URL = 1e6;
 
     static QueryUsage measureQuery(QueryHandle query) {
+        int urlCount = query.getUrlCount();
         QueryEvent.Progress progress = query.getProgress();
-        int settledCount =
-                progress.counts().values().stream().mapToInt(Integer::intValue).sum();
-        int skippedCount = progress.counts().getOrDefault(Outcome.SKIPPED, 0);
+        int fetchedCount =
+                progress.counts().values().stream().mapToInt(Integer::intValue).sum()
+                        - progress.counts().getOrDefault(Outcome.SKIPPED, 0);
+        long cpuNanos = query.getCpuNanos();
         return new QueryUsage(
-                settledCount - skippedCount, progress.documentsPending(), skippedCount, query.getCpuNanos());
+                fetchedCount,
+                progress.documentsPending(),
+                Math.max(0, urlCount - fetchedCount - progress.documentsPending()),
+                cpuNanos,
+                query.isComputeBound()
+                        || (double) cpuNanos > MAX_TRAVERSAL_NANOS + MAX_TRAVERSAL_NANOS_PER_URL * urlCount);
     }
 
-    int getKnownCount() {
-        return fetchedCount + pendingCount;
+    int getUrlCount() {
+        return fetchedCount + pendingCount + skippedCount;
     }
 
-    /** Returns the work that the query's fetches do not explain. */
-    double getComputation() {
-        double traversalNanos = MAX_TRAVERSAL_NANOS_PER_DOCUMENT * (OVERHEAD_WORK + getKnownCount());
-        return Math.max(
-                WORK_PER_URL * skippedCount, ((double) cpuNanos - traversalNanos) / COMPUTATION_NANOS_PER_DOCUMENT);
+    QueryCost getCost() {
+        return QueryCost.of(fetchedCount, skippedCount, getComputationSeconds());
     }
 
-    double getCompletedWork() {
-        return OVERHEAD_WORK + fetchedCount + getComputation();
+    /** Returns the cost including the pending documents. */
+    QueryCost getCommittedCost() {
+        return QueryCost.of((double) fetchedCount + pendingCount, skippedCount, getComputationSeconds());
+    }
+
+    private double getComputationSeconds() {
+        return isComputeBound ? (double) cpuNanos / 1e9 : 0;
     }
 }

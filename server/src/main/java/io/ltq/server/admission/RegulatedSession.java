@@ -2,58 +2,76 @@ package io.ltq.server.admission;
 
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
- * Corrects for what admission could not predict, at a cost of time and never of documents. A query that turns out to be
- * very large runs at the pace of the {@link WorkThrottle}. That wait, and the time that the
+ * Makes a query yield to the others, at a cost of time and never of documents. While it is throttled, it runs at the pace
+ * of the {@link WorkThrottle} and its requests have background priority. That wait, and the time that the
  * {@link OverloadClock} counts, extend the query's deadline. Confined to the query's thread.
  */
 final class RegulatedSession implements FetchSession {
     /** One reservation covers many small slices. */
     private static final int WORK_PER_RESERVATION = 256;
 
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final FetchSession session;
+    private final IntPredicate isThrottledAtUrlCount;
     private final WorkThrottle throttle;
     private final OverloadClock overloadClock;
     private final LongSupplier nanoClock;
     private final long initialLostNanos;
+    private final long sequenceNumber;
     private int requestCount;
+    private boolean isThrottled;
+    private boolean isWaiting;
 
-    /** The total work up to which the query may run; 0 while it is not throttled. */
+    /** The total work up to which the query may run. */
     private double reservedWork;
 
-    private long resumeAtNanos;
+    private long polledAtNanos;
     private long throttledNanos;
 
-    RegulatedSession(FetchSession session, WorkThrottle throttle, OverloadClock overloadClock, LongSupplier nanoClock) {
+    RegulatedSession(
+            FetchSession session,
+            IntPredicate isThrottledAtUrlCount,
+            WorkThrottle throttle,
+            OverloadClock overloadClock,
+            LongSupplier nanoClock) {
         this.session = session;
+        this.isThrottledAtUrlCount = isThrottledAtUrlCount;
         this.throttle = throttle;
         this.overloadClock = overloadClock;
         this.nanoClock = nanoClock;
         initialLostNanos = overloadClock.getLostNanos();
+        sequenceNumber = throttle.allocateSequenceNumber();
     }
 
     @Override
     public long reserveSlice(int knownUrlCount) {
-        if (knownUrlCount <= WorkBacklog.MAX_NORMAL_WORK) {
-            return 0;
+        double work = requestCount + QueryCost.WORK_PER_URL * knownUrlCount;
+        isThrottled = isThrottledAtUrlCount.test(knownUrlCount);
+        if (isWaiting) {
+            throttledNanos += nanoClock.getAsLong() - polledAtNanos;
         }
-        long nowNanos = nanoClock.getAsLong();
-        double work = requestCount + QueryUsage.WORK_PER_URL * knownUrlCount;
-        if (work >= reservedWork) {
-            double unreservedWork = reservedWork == 0 ? 0 : work - reservedWork;
-            resumeAtNanos = throttle.reserveWork(unreservedWork + WORK_PER_RESERVATION, nowNanos);
-            reservedWork = work + WORK_PER_RESERVATION;
-            throttledNanos += resumeAtNanos - nowNanos;
+        if (!isThrottled) {
+            cancelWait();
+            reservedWork = work;
+        } else if (work >= reservedWork) {
+            polledAtNanos = nanoClock.getAsLong();
+            isWaiting =
+                    !throttle.tryAcquireWork(sequenceNumber, work - reservedWork + WORK_PER_RESERVATION, polledAtNanos);
+            reservedWork = isWaiting ? reservedWork : work + WORK_PER_RESERVATION;
         }
-        return Math.max(0, resumeAtNanos - nowNanos);
+        return isWaiting ? POLL_INTERVAL_NANOS : 0;
     }
 
     @Override
     public void requestDocument(int requestId, String url, FetchPriority priority) {
         requestCount++;
-        session.requestDocument(requestId, url, priority);
+        session.requestDocument(requestId, url, isThrottled ? FetchPriority.BACKGROUND : priority);
     }
 
     @Override
@@ -73,6 +91,14 @@ final class RegulatedSession implements FetchSession {
 
     @Override
     public void close() {
+        cancelWait();
         session.close();
+    }
+
+    private void cancelWait() {
+        if (isWaiting) {
+            isWaiting = false;
+            throttle.cancelWait(sequenceNumber);
+        }
     }
 }

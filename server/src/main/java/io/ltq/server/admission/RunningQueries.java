@@ -17,6 +17,7 @@ final class RunningQueries {
     private final Set<Ticket> tickets = new HashSet<>();
     private final int coreCount;
     private PoolLoad poolLoad = new PoolLoad(false, 0);
+    private int probeCount;
     private int overdueCount;
     private int overdueNormalCount;
 
@@ -26,22 +27,23 @@ final class RunningQueries {
 
     void addTicket(Ticket ticket) {
         tickets.add(ticket);
+        probeCount += ticket.isProbe ? 1 : 0;
     }
 
     void removeTicket(Ticket ticket) {
         tickets.remove(ticket);
+        probeCount -= ticket.isProbe ? 1 : 0;
     }
 
     void setPoolLoad(PoolLoad load) {
         poolLoad = load;
     }
 
-    void advanceClock(double seconds, boolean isSaturated) {
+    void advanceClock(double seconds) {
         overdueCount = 0;
         overdueNormalCount = 0;
         for (Ticket ticket : tickets) {
             ticket.ageSeconds += seconds;
-            ticket.unsaturatedSeconds += isSaturated ? 0 : seconds;
             if (ticket.isOverdue()) {
                 overdueCount++;
                 overdueNormalCount += ticket.priority == Priority.NORMAL ? 1 : 0;
@@ -63,11 +65,25 @@ final class RunningQueries {
                 || count - poolLoad.delayedQueryCount() > Math.max(coreCount, MAX_OVERDUE_SHARE * tickets.size());
     }
 
+    /** Returns whether {@code template} is new and a further query cannot be a probe: one per template and core may run. */
+    boolean isNewTemplateBurst(QueryTemplate template) {
+        return template.isNew() && (template.hasRunningQueries() || probeCount >= coreCount);
+    }
+
+    /** Returns the remaining work of the very large queries. */
+    double computeVeryLargeWork() {
+        return tickets.stream()
+                .filter(ticket -> ticket.charge.isVeryLarge())
+                .mapToDouble(ticket ->
+                        ticket.charge.getWork() - ticket.usage.getCost().getWork())
+                .sum();
+    }
+
     /** Returns the work of the latest takeovers. A very large query counts only until it is throttled. */
     double computeTakeoverWork() {
         return tickets.stream()
                 .filter(ticket -> ticket.isResumed && ticket.ageSeconds < RECENT_TAKEOVER_SECONDS)
-                .mapToDouble(ticket -> Math.min(ticket.charge, WorkBacklog.MAX_NORMAL_WORK))
+                .mapToDouble(ticket -> Math.min(ticket.charge.getWork(), WorkBacklog.MAX_NORMAL_WORK))
                 .sum();
     }
 }

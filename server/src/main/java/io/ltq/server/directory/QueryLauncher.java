@@ -15,7 +15,7 @@ import io.ltq.server.auth.Identity;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes new and interrupted queries run on this node. Thread-safe; no method blocks. */
@@ -43,21 +43,32 @@ public final class QueryLauncher {
         this.workers = workers;
     }
 
+    /** Validates and compiles {@code request}. */
+    public CompletableFuture<PreparedQuery> prepareQuery(QueryRequest request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    validateCredential(request.podCredential());
+                    return engine.prepareQuery(request);
+                },
+                workers);
+    }
+
     /** Starts an admitted query. The future completes once its id survives a crash of this node. */
     public CompletableFuture<QueryHandle> startQuery(
             QueryRequest request, Identity identity, AdmissionController.Permit permit) {
         Caller caller = createCaller(identity, request.podCredential());
-        CompletableFuture<QueryHandle> start = CompletableFuture.supplyAsync(() -> prepareQuery(request), workers)
+        CompletableFuture<QueryHandle> start = prepareQuery(request)
                 .thenCompose(prepared -> cluster.logStore()
                         .createLog()
-                        .thenCompose(log -> engine.startQuery(prepared, log.queryId(), caller, log.log())));
+                        .thenCompose(log -> engine.withSessionDecorator(permit::regulateSession)
+                                .startQuery(prepared, log.queryId(), caller, log.log())));
         return registerQuery(start, permit, "submission");
     }
 
     /** Claims an interrupted query of {@code identity} from {@code writer}, and resumes or cancels it. */
     CompletableFuture<QueryHandle> takeOverQuery(
             QueryHandle interrupted, QueryLogStore.LogWriter writer, Identity identity, QueryIntent intent) {
-        Function<QueryLogStore.WritableLog, CompletableFuture<QueryHandle>> continuation;
+        BiFunction<QueryEngine, QueryLogStore.WritableLog, CompletableFuture<QueryHandle>> continuation;
         if (intent instanceof QueryIntent.Resume resume) {
             if (interrupted.requiresPodCredential() && resume.podCredential() == null) {
                 throw new LtqException(
@@ -70,19 +81,19 @@ public final class QueryLauncher {
                         ErrorCode.UNAVAILABLE,
                         "the takeover must wait for this node's earlier queries; retry on any node");
             }
-            continuation = log ->
-                    engine.resumeQuery(log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
+            continuation = (regulatedEngine, log) -> regulatedEngine.resumeQuery(
+                    log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
         } else {
-            continuation = log -> engine.cancelInterruptedQuery(log.earlierRecords(), log.log());
+            continuation =
+                    (regulatedEngine, log) -> regulatedEngine.cancelInterruptedQuery(log.earlierRecords(), log.log());
         }
         String queryId = interrupted.getAccepted().id();
-        CompletableFuture<QueryHandle> start =
-                cluster.logStore().claimLog(queryId, writer).thenComposeAsync(continuation, workers);
-        return registerQuery(
-                start,
-                admission.admitResumedQuery(
-                        Objects.requireNonNullElse(identity.user(), queryId), interrupted.getRequest()),
-                "takeover");
+        CompletableFuture<QueryLogStore.WritableLog> claim = cluster.logStore().claimLog(queryId, writer);
+        AdmissionController.Permit permit = admission.admitResumedQuery(
+                Objects.requireNonNullElse(identity.user(), queryId), interrupted.getRequest());
+        CompletableFuture<QueryHandle> start = claim.thenComposeAsync(
+                log -> continuation.apply(engine.withSessionDecorator(permit::regulateSession), log), workers);
+        return registerQuery(start, permit, "takeover");
     }
 
     private CompletableFuture<QueryHandle> registerQuery(
@@ -97,11 +108,6 @@ public final class QueryLauncher {
             localQueries.addRunningQuery(new QueryLocation.Local(
                     query, cluster.membership().getSelf().nodeId()));
         });
-    }
-
-    private PreparedQuery prepareQuery(QueryRequest request) {
-        validateCredential(request.podCredential());
-        return engine.prepareQuery(request);
     }
 
     private static void validateCredential(@Nullable PodCredential credential) {

@@ -23,7 +23,7 @@ public final class QuerySubmitter {
     /** Covers a late lease renewal or the replacement of a ledger. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
 
-    /** A burst of a new kind of query waits for a cost estimate: it may be far too large to accept, or tiny. */
+    /** Twice the time within which admission has an estimate for a new template. */
     private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(4);
 
     private final Readiness readiness;
@@ -79,6 +79,17 @@ public final class QuerySubmitter {
     private Future<QueryHandle> startQuery(
             ApiCall call, Identity identity, QueryRequest request, Submission submission) {
         readiness.requireReady();
+        if (!admission.containsTemplate(submission)) {
+            return call.adaptFuture(launcher.prepareQuery(request)).compose(prepared -> {
+                admission.addTemplate(submission, prepared);
+                return admitQuery(call, identity, request, submission);
+            });
+        }
+        return admitQuery(call, identity, request, submission);
+    }
+
+    private Future<QueryHandle> admitQuery(
+            ApiCall call, Identity identity, QueryRequest request, Submission submission) {
         boolean awaitingEstimate = admission.isAwaitingEstimate(submission);
         if (awaitingEstimate && call.mayRetry(ESTIMATE_TIMEOUT)) {
             return call.awaitRetryInterval().compose(unused -> startQuery(call, identity, request, submission));

@@ -6,7 +6,9 @@ import io.ltq.api.QueryRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +26,7 @@ class AdmissionPolicyTest {
             assertThat(ticket).as("ticket at %d ms", millis).isNotNull();
             running.add(ticket);
             if (running.size() > 250) {
-                policy.recordUsage(running.element(), new QueryUsage(3, 0, 0, 0));
+                policy.recordUsage(running.element(), new QueryUsage(3, 0, 0, 0, false));
                 policy.releaseTicket(running.remove(), false);
             }
             if (millis % 100 == 99) {
@@ -48,14 +50,15 @@ class AdmissionPolicyTest {
 
     @ParameterizedTest
     @CsvSource({"600,1,false", "3,25,true"})
-    void defersABurstOfANewTemplateUntilItsSizeShows(int pendingCount, int sampleCount, boolean expectedAllAdmitted) {
+    void defersABurstOfANewShallowTemplateUntilItsSizeShows(
+            int pendingCount, int sampleCount, boolean expectedAllAdmitted) {
         List<Ticket> tickets = IntStream.range(0, 4)
                 .mapToObj(index -> tryAdmitQuery("first-" + index))
                 .toList();
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
         IntStream.range(0, sampleCount)
                 .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of()));
-        policy.recordUsage(tickets.get(0), new QueryUsage(1, pendingCount, 0, 0));
+        policy.recordUsage(tickets.get(0), new QueryUsage(1, pendingCount, 0, 0, false));
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isFalse();
         assertThat(IntStream.range(0, 200).allMatch(index -> tryAdmitQuery("later-" + index) != null))
                 .isEqualTo(expectedAllAdmitted);
@@ -65,24 +68,24 @@ class AdmissionPolicyTest {
     void limitsABurstOfANewTemplateWhoseFirstQueryStillComputes() {
         Ticket ticket = policy.admitQuery(createSubmission("first"));
         IntStream.range(0, 25).forEach(index -> policy.recordSample(new LoadSample(0.1, 0.5, 0, 0), List.of()));
-        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, 1_000_000_000));
+        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, 1_000_000_000, true));
 
-        long admittedCount = IntStream.range(0, 1000)
-                .filter(index -> tryAdmitQuery("later-" + index) != null)
-                .count();
-        assertThat(admittedCount).isBetween(1L, 10L);
+        long admittedCount = countAdmittedQueries(index -> createSubmission("later-" + index));
+
+        assertThat(admittedCount).isZero();
+        policy.releaseTicket(ticket, false);
+        assertThat(countAdmittedQueries(index -> createSubmission("later-" + index)))
+                .isBetween(1L, 10L);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1000, 1000", "250, 10, 25"})
+    @CsvSource({"1, 1000, 1000", "250, 2, 5"})
     void limitsABurstOfSmallQueriesByTheirCpuTime(long cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
         Ticket ticket = policy.admitQuery(createSubmission("first"));
-        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, cpuMillis * 1_000_000));
+        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, cpuMillis * 1_000_000, true));
         policy.releaseTicket(ticket, false);
 
-        long admittedCount = IntStream.range(0, 1000)
-                .filter(index -> policy.tryAdmitQuery(new Submission("later-" + index, 0, 8, 10_000)) != null)
-                .count();
+        long admittedCount = countAdmittedQueries(index -> new Submission("later-" + index, 0, 8, 10_000));
 
         assertThat(admittedCount).isBetween(minAdmittedCount, maxAdmittedCount);
     }
@@ -95,7 +98,7 @@ class AdmissionPolicyTest {
                 .toList();
 
         for (int pendingCount : new int[] {600, 20_000, 50_000}) {
-            hubQueries.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, pendingCount, 0, 0)));
+            hubQueries.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, pendingCount, 0, 0, false)));
 
             assertThat(policy.tryAdmitQuery(new Submission("later", 1, 50_000, 10_000)))
                     .isNull();
@@ -113,7 +116,7 @@ class AdmissionPolicyTest {
         for (int step = 0; step < 1_200; step++) {
             Ticket ticket = tryAdmitQuery("user-" + step);
             if (ticket != null) {
-                policy.recordUsage(ticket, new QueryUsage(100, 1, 0, 0));
+                policy.recordUsage(ticket, new QueryUsage(100, 1, 0, 0, false));
                 stalled.add(ticket);
             }
             policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of());
@@ -141,26 +144,102 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("later")).isNull();
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 0", "0.3, 0.05"})
-    void doesNotTakeAStarvedQueryForASmallOne(double utilization, double delaySeconds) {
+    @Test
+    void limitsABurstAsSoonAsAStarvedQueryIsComputeBound() {
         Ticket ticket = tryAdmitQuery("first");
-        IntStream.range(0, 3).forEach(index -> tryAdmitQuery("user-" + index));
-
         for (int step = 0; step < 50; step++) {
-            policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, 0), List.of());
-            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0));
+            policy.recordSample(new LoadSample(0.1, 1, 0.05, 0), List.of());
+            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0, false));
         }
 
-        assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
+        policy.recordUsage(ticket, new QueryUsage(4, 0, 0, 5_000_000, true));
+
+        assertThat(countAdmittedQueries(index -> createSubmission("later-" + index)))
+                .isBetween(1L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void refusesABurstOfNewDeepTemplatesWithoutWaitingAndStillAcceptsAKnownOne(int templateCount) {
+        runHomepage();
+        List<Ticket> tickets = new ArrayList<>();
+
+        for (int index = 0; index < 1000; index++) {
+            Submission submission = new Submission("user-" + index, 1 + index % templateCount, 50_000, 10_000);
+            policy.addTemplate(submission, new QueryTemplate(1, QueryTemplate.MAX_LINK_DEPTH));
+            assertThat(policy.isAwaitingEstimate(submission)).isFalse();
+            Optional.ofNullable(policy.tryAdmitQuery(submission)).ifPresent(tickets::add);
+        }
+        tickets.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, 9_000, 0, 0, false)));
+
+        assertThat(tickets).hasSizeBetween(10, 50);
+        assertThat(tickets).filteredOn(ticket -> !ticket.isThrottled(9_000)).hasSizeBetween(1, 2);
+        assertThat(tryAdmitQuery("ordinary")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "200000, true"})
+    void throttlesABurstOfANewTemplateUntilItProvesOrdinary(int skippedCount, boolean expectedThrottled) {
+        List<Ticket> tickets = IntStream.range(0, 3)
+                .mapToObj(index -> tryAdmitQuery("user-" + index))
+                .toList();
+        Ticket last = tickets.get(2);
+        assertThat(last.isThrottled(100)).isFalse();
+        assertThat(last.isThrottled(1_000)).isTrue();
+
+        for (Ticket ticket : tickets.subList(0, 2)) {
+            policy.recordUsage(ticket, new QueryUsage(9_000, 0, skippedCount, 0, false));
+            policy.releaseTicket(ticket, false);
+            policy.recordUsage(last, new QueryUsage(100, 900, 0, 0, false));
+
+            assertThat(last.isThrottled(1_000)).isEqualTo(expectedThrottled);
+        }
+    }
+
+    @Test
+    void admitsComputationAtTheRateThatOtherQueriesLeaveOnTheQueryLoop() {
+        QueryUsage computed = new QueryUsage(8, 0, 0, 100_000_000, true);
+        Ticket traversal = policy.admitQuery(new Submission("reader", 1, 50_000, 100_000));
+        int admittedCount = 0;
+
+        for (int step = 0; step < 200; step++) {
+            policy.recordUsage(traversal, new QueryUsage(step, 0, 0, step * 40_000_000L, false));
+            for (Ticket ticket; (ticket = tryAdmitQuery("user-" + admittedCount)) != null; admittedCount++) {
+                policy.recordUsage(ticket, computed);
+                policy.releaseTicket(ticket, false);
+            }
+            assertThat(policy.hasRoom(new Submission("other", 2, 50_000, 10_000)))
+                    .isTrue();
+            policy.recordSample(new LoadSample(0.1, 0.45, 0.002, 0), List.of());
+        }
+
+        assertThat(admittedCount).as("queries of 0.1 s in half of 20 s").isBetween(95, 110);
+    }
+
+    @Test
+    void raisesAnEstimateOnlyForTheUserWithExpensiveQueries() {
+        QueryTemplate template = new QueryTemplate(1, 1);
+        QueryUsage ordinary = new QueryUsage(300, 0, 0, 0, false);
+        QueryUsage expensive = new QueryUsage(50_000, 0, 200_000, 5_000_000_000L, true);
+        template.recordStoppedQuery(createSubmission("greedy"), expensive, false);
+        assertThat(template.predictCost(createSubmission("alice"))).isEqualTo(QueryTemplate.LARGE_COST);
+        template.recordStoppedQuery(createSubmission("alice"), ordinary, false);
+
+        IntStream.range(0, 100)
+                .forEach(index -> template.recordStoppedQuery(createSubmission("greedy"), expensive, false));
+
+        assertThat(template.predictCost(createSubmission("bob"))).isEqualTo(ordinary.getCost());
+        assertThat(template.predictCost(createSubmission("greedy"))).isEqualTo(expensive.getCost());
     }
 
     @Test
     void doesNotLowerAnEstimateForATruncatedQuery() {
-        QueryTemplate template = new QueryTemplate();
-        template.recordStoppedQuery(new QueryUsage(9_000, 0, 0, 0), false);
-        template.recordStoppedQuery(new QueryUsage(100, 0, 0, 0), true);
-        assertThat(template.predictWork(50_000, QueryUsage.NONE)).isEqualTo(9_000 + QueryUsage.OVERHEAD_WORK);
+        QueryTemplate template = new QueryTemplate(1, 1);
+        template.recordStoppedQuery(createSubmission("alice"), new QueryUsage(9_000, 0, 0, 0, false), false);
+        template.recordStoppedQuery(createSubmission("bob"), new QueryUsage(100, 0, 0, 0, false), true);
+
+        assertThat(template.predictCost(createSubmission("carol")).getWork())
+                .isEqualTo(9_000 + QueryCost.OVERHEAD_WORK);
     }
 
     @Test
@@ -172,9 +251,15 @@ class AdmissionPolicyTest {
                 .isNotEqualTo(hash);
     }
 
+    private long countAdmittedQueries(IntFunction<Submission> submissions) {
+        return IntStream.range(0, 1000)
+                .filter(index -> policy.tryAdmitQuery(submissions.apply(index)) != null)
+                .count();
+    }
+
     private void runHomepage() {
         Ticket ticket = tryAdmitQuery("first");
-        policy.recordUsage(ticket, new QueryUsage(9_000, 0, 0, 0));
+        policy.recordUsage(ticket, new QueryUsage(9_000, 0, 0, 0, false));
         policy.releaseTicket(ticket, false);
     }
 

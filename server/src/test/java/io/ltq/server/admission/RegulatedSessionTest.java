@@ -17,6 +17,7 @@ class RegulatedSessionTest {
     private final OverloadClock overloadClock = new OverloadClock();
     private long nowNanos;
     private int sentCount;
+    private int backgroundCount;
 
     @Test
     void extendsTheDeadlineByTheTimeLostSinceTheSessionOpenedHoweverLong() {
@@ -33,12 +34,14 @@ class RegulatedSessionTest {
         FetchSession[] hubSessions = {openSession(), openSession()};
         FetchSession homepageSession = openSession();
 
-        for (int batch = 0; batch < 100; batch++) {
+        // The URLs of both count as 50 batches, and the throttle's burst covers 10.
+        for (int batch = 0; batch < 60; batch++) {
             sendBatch(hubSessions[batch % 2], HUB_URL_COUNT);
             sendBatch(homepageSession, HOMEPAGE_URL_COUNT);
         }
 
-        assertThat(sentCount).isEqualTo(200 * BATCH_SIZE);
+        assertThat(sentCount).isEqualTo(120 * BATCH_SIZE);
+        assertThat(backgroundCount).isEqualTo(60 * BATCH_SIZE);
         assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
         assertThat(hubSessions[0].getFaultDelayNanos() + hubSessions[1].getFaultDelayNanos())
                 .isEqualTo(nowNanos);
@@ -49,16 +52,35 @@ class RegulatedSessionTest {
     void throttlesTheDiscoveryOfLinksThatAreNeverRequested() {
         FetchSession session = openSession();
 
-        for (int urlCount = 0; urlCount < 825_000; urlCount += BATCH_SIZE) {
-            nowNanos += session.reserveSlice(urlCount);
+        for (int urlCount = 0; urlCount < 905_000; urlCount += BATCH_SIZE) {
+            waitForSlice(session, urlCount);
         }
 
         assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
     }
 
+    @Test
+    void servesTheOldestWaitingQueryFirstUntilItCloses() {
+        FetchSession older = openSession();
+        FetchSession younger = openSession();
+        sendBatch(younger, HUB_URL_COUNT);
+        assertThat(younger.reserveSlice(HUB_URL_COUNT)).isPositive();
+        assertThat(older.reserveSlice(HUB_URL_COUNT)).isPositive();
+        nowNanos += Duration.ofSeconds(10).toNanos();
+
+        assertThat(younger.reserveSlice(HUB_URL_COUNT)).isPositive();
+        older.close();
+        assertThat(younger.reserveSlice(HUB_URL_COUNT)).isZero();
+    }
+
+    private void waitForSlice(FetchSession session, int knownUrlCount) {
+        for (long waitNanos; (waitNanos = session.reserveSlice(knownUrlCount)) > 0; ) {
+            nowNanos += waitNanos;
+        }
+    }
+
     private void sendBatch(FetchSession session, int knownUrlCount) {
-        nowNanos += session.reserveSlice(knownUrlCount);
-        assertThat(session.reserveSlice(knownUrlCount)).isZero();
+        waitForSlice(session, knownUrlCount);
         for (int requestId = 0; requestId < BATCH_SIZE; requestId++) {
             session.requestDocument(requestId, "https://pod.example/", FetchPriority.NORMAL);
         }
@@ -69,6 +91,7 @@ class RegulatedSessionTest {
             @Override
             public void requestDocument(int requestId, String url, FetchPriority priority) {
                 sentCount++;
+                backgroundCount += priority == FetchPriority.BACKGROUND ? 1 : 0;
             }
 
             @Override
@@ -82,6 +105,11 @@ class RegulatedSessionTest {
             @Override
             public void close() {}
         };
-        return new RegulatedSession(countingSession, throttle, overloadClock, () -> nowNanos);
+        return new RegulatedSession(
+                countingSession,
+                urlCount -> urlCount > WorkBacklog.MAX_NORMAL_WORK,
+                throttle,
+                overloadClock,
+                () -> nowNanos);
     }
 }

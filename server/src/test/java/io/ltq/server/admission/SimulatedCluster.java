@@ -54,11 +54,7 @@ final class SimulatedCluster {
         int receiverIndex = random.nextInt(nodes.size());
         SimulatedNode receiver = nodes.get(receiverIndex);
         SimulatedNode peer = peerSelector.selectPeer(
-                receiver.policy,
-                receiver.policy.getPriority(submission),
-                peersByNodeIndex.get(receiverIndex),
-                node -> node.receivedReport,
-                random);
+                receiver.policy, submission, peersByNodeIndex.get(receiverIndex), node -> node.receivedReport, random);
         boolean accepted = (peer != null && peer.submitQuery(client, submission, documentCount))
                 || receiver.submitQuery(client, submission, documentCount);
         client.submittedCount++;

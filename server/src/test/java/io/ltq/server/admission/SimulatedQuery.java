@@ -46,7 +46,7 @@ final class SimulatedQuery {
     QueryUsage getUsage() {
         int fetchedCount = (int) getFetchedCount();
         int knownCount = (int) Math.pow(documentCount, Math.min(1, scheduleSeconds / DISCOVERY_SECONDS));
-        return new QueryUsage(fetchedCount, Math.max(0, knownCount - fetchedCount), 0, 0);
+        return new QueryUsage(fetchedCount, Math.max(0, knownCount - fetchedCount), 0, 0, false);
     }
 
     boolean hasEnded() {

@@ -56,10 +56,16 @@ class LinkExplosionTest {
     }
 
     @Test
-    void endsFiftyQueriesThroughTheHubWithinTheirBudgets() throws Exception {
+    void endsFiftyQueriesThroughTheHubWithinTheirBudgetsAndRefusesNoOther() throws Exception {
         List<QueryRecord> records = new ArrayList<>();
 
-        FaultRun.verifyScenario(deployment, run -> records.addAll(runHubQueries()));
+        runEachHomepageOnEachNode();
+
+        List<QueryRecord> homepages = FaultRun.recordScenario(deployment, run -> records.addAll(runHubQueries()));
+
+        assertThat(FaultRun.verifyRecords(deployment, homepages).size())
+                .as("the accepted homepages")
+                .isEqualTo(homepages.size());
 
         assertThat(deployment.cluster().getNodes()).allMatch(ClusterProcess::isAlive);
         for (QueryRecord record : records) {
@@ -108,6 +114,23 @@ class LinkExplosionTest {
 
     private static QueryRequest.Builder newChainRequest(String firstUrl) {
         return UserQuery.newRequestBuilder("SELECT ?page { <" + firstUrl + "> <" + World.VOCABULARY + "next>+ ?page }");
+    }
+
+    /** Until a node has seen one end, it cannot tell a homepage from a query through the hub. */
+    private static void runEachHomepageOnEachNode() {
+        List<ClusterProcess> nodes = deployment.cluster().getNodes();
+        for (QueryShape shape : List.of(QueryShape.ORDERED, QueryShape.UNORDERED, QueryShape.TOP_20)) {
+            UserQuery query =
+                    UserQuery.sampleQuery(deployment.getWorld(), shape, new SplittableRandom(-OpenLoopLoad.SEED));
+            Threads.runConcurrently(
+                            nodes.size(),
+                            index -> Deployment.recordQuery(
+                                    deployment.createClient(query.viewer(), List.of(nodes.get(index))),
+                                    query.viewer(),
+                                    query.request(),
+                                    event -> {}))
+                    .forEach(deployment::assertVerified);
+        }
     }
 
     /** Submits all queries at once, and each again for as long as it gets {@code busy}. */

@@ -46,11 +46,20 @@ public final class FaultRun {
      * verified, that its results are unchanged afterwards, and that the pod limit held. Returns those queries.
      */
     public static List<QueryRecord> verifyScenario(Deployment deployment, Scenario scenario) throws Exception {
-        List<QueryRecord> records = recordScenario(deployment, random -> sampleQuery(deployment, random), scenario);
+        return verifyRecords(deployment, recordScenario(deployment, scenario));
+    }
+
+    /** Makes the assertions of {@link #verifyScenario}, and returns the accepted queries. */
+    public static List<QueryRecord> verifyRecords(Deployment deployment, List<QueryRecord> records) throws Exception {
         List<QueryRecord> accepted = PromiseAssertions.assertPromisesKept(deployment, records);
         PromiseAssertions.assertComplete(accepted);
         PromiseAssertions.assertResultsRetained(deployment, accepted);
         return accepted;
+    }
+
+    /** Offers homepages around {@code scenario}, and returns their unchecked records. */
+    public static List<QueryRecord> recordScenario(Deployment deployment, Scenario scenario) throws Exception {
+        return recordScenario(deployment, random -> sampleQuery(deployment, random), scenario);
     }
 
     /** Offers the queries of {@code querySource} around {@code scenario}, and returns their unchecked records. */
