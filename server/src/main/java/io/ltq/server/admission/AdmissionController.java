@@ -254,12 +254,12 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private static boolean isTruncated(QueryHandle query) {
-        if (!(query.getTerminalEvent() instanceof QueryEvent.End end)
-                || !end.unreadSeeds().isEmpty()) {
+        if (!(query.getTerminalEvent() instanceof QueryEvent.End end)) {
             return true;
         }
         int unfinishedCount =
                 end.reasons().getOrDefault(Reason.CANCELLED, 0) + end.reasons().getOrDefault(Reason.DEADLINE, 0);
-        return unfinishedCount > MAX_STRAGGLER_SHARE * end.counts().getOrDefault(Outcome.READ, 0);
+        int readCount = end.counts().getOrDefault(Outcome.READ, 0);
+        return readCount == 0 || unfinishedCount > MAX_STRAGGLER_SHARE * readCount;
     }
 }

@@ -45,7 +45,6 @@ final class AdmissionPolicy {
     private static final double MAX_TAKEOVER_SECONDS = 5;
 
     private final int coreCount;
-    private final AdmissionTargets targets;
     private final RunningQueries running;
     private final RateController rateController;
     private final WorkBacklog backlog = new WorkBacklog();
@@ -63,7 +62,6 @@ final class AdmissionPolicy {
 
     AdmissionPolicy(int coreCount, AdmissionTargets targets) {
         this.coreCount = coreCount;
-        this.targets = targets;
         delay = new DelayFilter(targets.getDelaySeconds());
         running = new RunningQueries(coreCount);
         computation = new ComputationBacklog(EventLoops.countQueryLoops(coreCount), targets.utilization());

@@ -102,9 +102,9 @@ final class QueryTemplate {
     /** The usage of a query that was {@code truncated} is only a lower bound. */
     void recordStoppedQuery(Submission submission, QueryUsage usage, boolean truncated) {
         runningQueryCount--;
+        hasSafeEstimate |= !truncated || usage.fetchedCount() > 0;
         QueryCost cost = usage.getCost();
         if (!truncated || cost.getWork() > predictCost(submission).getWork()) {
-            hasSafeEstimate = true;
             isNew &= cost.isVeryLarge();
             history.recordCost(submission.user(), cost);
         }

@@ -14,11 +14,11 @@ class PoolLoadTest {
     void ignoresOverdueQueriesThatWaitForOneProvider() throws IOException {
         QueryRequest request = Json.MAPPER.readValue("{\"query\":\"ASK {}\"}", QueryRequest.class);
         for (int index = 0; index < 20; index++) {
-            Ticket ticket = new Ticket(Submission.of("user-" + index, request), Priority.NORMAL, new QueryTemplate());
-            ticket.usage = new QueryUsage(100, 1, 0, 0);
+            Ticket ticket = new Ticket(Submission.of("user-" + index, request), Priority.NORMAL, new QueryTemplate(1, 1), false);
+            ticket.usage = new QueryUsage(100, 1, 0, 0, false);
             running.addTicket(ticket);
         }
-        running.advanceClock(20, false);
+        running.advanceClock(20);
 
         running.setPoolLoad(new PoolLoad(false, 5));
         assertThat(running.isAccumulating(Priority.NORMAL)).isTrue();
