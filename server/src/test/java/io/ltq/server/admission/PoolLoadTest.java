@@ -14,7 +14,8 @@ class PoolLoadTest {
     void ignoresOverdueQueriesThatWaitForOneProvider() throws IOException {
         QueryRequest request = Json.MAPPER.readValue("{\"query\":\"ASK {}\"}", QueryRequest.class);
         for (int index = 0; index < 20; index++) {
-            Ticket ticket = new Ticket(Submission.of("user-" + index, request), Priority.NORMAL, new QueryTemplate(1, 1), false);
+            Ticket ticket = new Ticket(
+                    Submission.of("user-" + index, request), Priority.NORMAL, new QueryTemplate(1, 1), false);
             ticket.usage = new QueryUsage(100, 1, 0, 0, false);
             running.addTicket(ticket);
         }
