@@ -92,7 +92,7 @@ public final class NodeOptions {
             names = "--target-delay",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
-            description = "The mean queueing delay inside the cluster that admitted queries may cause (default: 20ms).")
+            description = "The mean queueing delay inside the cluster that admitted queries may cause (default: 4ms).")
     Duration targetDelay = AdmissionTargets.DEFAULT.delay();
 
     /** Returns the arguments that give a node these options, in any working directory. */

@@ -9,7 +9,10 @@ import java.time.Duration;
  * @param delay the wait for an event loop or on a peer connection, as a mean over the nodes
  */
 public record AdmissionTargets(double utilization, Duration delay) {
-    public static final AdmissionTargets DEFAULT = new AdmissionTargets(0.9, Duration.ofMillis(20));
+    public static final AdmissionTargets DEFAULT = new AdmissionTargets(0.9, Duration.ofMillis(4));
+
+    /** Jitter and other processes cause delays of up to this, which refusing queries does not remove. */
+    private static final double MAX_FOREIGN_DELAY_SECONDS = 0.02;
 
     public AdmissionTargets {
         if (!(utilization > 0 && utilization <= 1)) {
@@ -22,5 +25,10 @@ public record AdmissionTargets(double utilization, Duration delay) {
 
     double getDelaySeconds() {
         return (double) delay.toNanos() / 1e9;
+    }
+
+    /** Returns the delay that is evidence of load by itself, without a high utilization. */
+    double getToleratedDelaySeconds() {
+        return Math.max(getDelaySeconds(), MAX_FOREIGN_DELAY_SECONDS);
     }
 }

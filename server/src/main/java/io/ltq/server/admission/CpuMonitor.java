@@ -18,7 +18,7 @@ final class CpuMonitor {
     /** The JVM reports its compilers' elapsed time, which on a saturated machine can exceed all of its CPU time. */
     private static final double MAX_COMPILATION_SHARE = 0.4;
 
-    private final MachineCpu machineCpu = new MachineCpu(Path.of("/proc/stat"));
+    private final MachineCpu machineCpu = new MachineCpu(Path.of("/proc"));
     private final OperatingSystemMXBean operatingSystem =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();

@@ -13,13 +13,13 @@ final class PeerSelector {
     /** A forwarded stream costs CPU and depends on two nodes, so a peer must be better by this much. */
     private static final double FORWARDING_COST = 0.6;
 
-    /** The cost of a node at the target delay; that of a full bucket is 1. */
-    private static final double TARGET_DELAY_COST = 0.5;
+    /** The cost of a node at the tolerated delay; that of a full bucket is 1. */
+    private static final double TOLERATED_DELAY_COST = 0.5;
 
-    private final double targetDelaySeconds;
+    private final double toleratedDelaySeconds;
 
     PeerSelector(AdmissionTargets targets) {
-        targetDelaySeconds = targets.getDelaySeconds();
+        toleratedDelaySeconds = targets.getToleratedDelaySeconds();
     }
 
     /** Returns the one of {@code peers} that should run a query instead of the node of {@code policy}, or null. */
@@ -51,6 +51,6 @@ final class PeerSelector {
     }
 
     private double computeCost(LoadReport report, Priority priority) {
-        return report.getPressure(priority) + TARGET_DELAY_COST * report.delaySeconds() / targetDelaySeconds;
+        return report.getPressure(priority) + TOLERATED_DELAY_COST * report.delaySeconds() / toleratedDelaySeconds;
     }
 }

@@ -18,6 +18,9 @@ final class RateController {
     /** Delay at a lower utilization has a cause that refusing queries does not remove, such as another process. */
     private static final double MIN_DELAYING_UTILIZATION = 0.15;
 
+    /** From this utilization on, the target delay applies instead of the tolerated one. */
+    private static final double MIN_QUEUEING_UTILIZATION = 0.55;
+
     /** Every query waits for the slowest owner, whose queue hardly shows in the mean of a large cluster. */
     private static final double MAX_NODE_DELAY_SECONDS = 0.15;
 
@@ -36,15 +39,13 @@ final class RateController {
     void recordLoad(double intervalSeconds, ClusterLoad load) {
         double utilization = load.computeMean(LoadReport::utilization);
         double currentWorkRate = load.computeMean(LoadReport::workRate);
-        double delayRatio = Math.max(
-                load.computeMean(LoadReport::delaySeconds) / targets.getDelaySeconds(),
-                load.findMaxDelaySeconds() / MAX_NODE_DELAY_SECONDS);
+
         // A nearly idle node spends its CPU on fixed overhead, which says nothing about the cost of a document.
         double weight = Math.min(
                 Math.min(1, currentWorkRate / minRateLimit),
                 Math.max(utilization * utilization, currentWorkRate / getMeanRateLimit()));
         workRate.addSample(currentWorkRate, weight * intervalSeconds);
-        loadFactor.addSample(computeLoadFactor(utilization, delayRatio), weight * intervalSeconds);
+        loadFactor.addSample(computeLoadFactor(utilization, load), weight * intervalSeconds);
     }
 
     /** Returns the cluster's limit divided by the number of nodes. */
@@ -52,13 +53,24 @@ final class RateController {
         return Math.max(minRateLimit, workRate.getMean() / loadFactor.getMean());
     }
 
+    /** Returns {@code utilization} over the utilization at which the first target is reached. */
+    private double computeLoadFactor(double utilization, ClusterLoad load) {
+        double delaySeconds = load.computeMean(LoadReport::delaySeconds);
+        double targetRatio = delaySeconds / targets.getDelaySeconds();
+        double toleratedRatio = Math.max(
+                delaySeconds / targets.getToleratedDelaySeconds(), load.findMaxDelaySeconds() / MAX_NODE_DELAY_SECONDS);
+        double delayFactor = Math.max(
+                computeDelayFactor(utilization, targetRatio, MIN_QUEUEING_UTILIZATION),
+                computeDelayFactor(utilization, toleratedRatio, MIN_DELAYING_UTILIZATION));
+        return Math.max(utilization / targets.utilization(), delayFactor);
+    }
+
     /**
-     * Returns {@code utilization} over the utilization at which the first target is reached. For the delay target, that
-     * is extrapolated along the queueing curve, on which delay is proportional to u / (1 - u).
+     * Returns {@code utilization} over the utilization at which {@code delayRatio} is 1, or over {@code minUtilization} if
+     * that is higher. The former is extrapolated along the queueing curve, on which delay is
+     * proportional to u / (1 - u).
      */
-    private double computeLoadFactor(double utilization, double delayRatio) {
-        double delayFactor = 1 + ClusterLoad.getIdleShare(utilization) * (delayRatio - 1);
-        return Math.max(
-                utilization / targets.utilization(), Math.min(delayFactor, utilization / MIN_DELAYING_UTILIZATION));
+    private static double computeDelayFactor(double utilization, double delayRatio, double minUtilization) {
+        return Math.min(1 + ClusterLoad.getIdleShare(utilization) * (delayRatio - 1), utilization / minUtilization);
     }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The policies of a whole cluster in a closed loop with its load, on a simulated clock and with a fixed seed. */
 class ClusterAdmissionTest {
-    /** Half the default delay, at which the simulated queries keep {@link #MAX_LATENCY_RATIO} under overload. */
+    /** A delay at which the simulated queries keep {@link #MAX_LATENCY_RATIO} under overload. */
     private static final AdmissionTargets TARGETS = new AdmissionTargets(0.9, Duration.ofMillis(10));
 
     /** The queries per second at which the sixty nodes reach the target delay. */
@@ -21,6 +21,9 @@ class ClusterAdmissionTest {
 
     /** The same for each node of a cluster with a speed of 1. */
     private static final double NODE_CAPACITY = 4.85;
+
+    /** The same at the default target delay, which the model's queueing curve reaches at a utilization of 4/7. */
+    private static final double DEFAULT_NODE_CAPACITY = 3.7;
 
     private static final double MAX_BUSY_SHARE = 0.001;
     private static final double MAX_LATENCY_RATIO = 1.5;
@@ -56,8 +59,18 @@ class ClusterAdmissionTest {
 
         SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
 
-        assertThat(client.getAcceptedRate()).isGreaterThan(nodeCount * NODE_CAPACITY);
-        assertThat(client.getP99LatencyRatio()).isLessThan(2);
+        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * nodeCount * DEFAULT_NODE_CAPACITY);
+        assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+    }
+
+    @Test
+    void keepsThroughputWhenJitterAloneExceedsTheTargetDelay() {
+        SimulatedCluster cluster = new SimulatedCluster(AdmissionTargets.DEFAULT, 1, 1, 1, 1, 1, 1);
+        cluster.nodes.forEach(node -> node.jitterSeconds = 2 * AdmissionTargets.DEFAULT.getDelaySeconds());
+
+        SimulatedClient client = cluster.offerLoad(60, 10 * 6 * NODE_CAPACITY);
+
+        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * 6 * DEFAULT_NODE_CAPACITY);
     }
 
     @ParameterizedTest

@@ -28,6 +28,9 @@ final class SimulatedNode {
     /** The report that peers see, which is up to three steps old. */
     LoadReport receivedReport;
 
+    /** The part of the delay that does not depend on the load. */
+    double jitterSeconds;
+
     double delaySeconds;
     int acceptedCount;
 
@@ -81,7 +84,8 @@ final class SimulatedNode {
         double demandSeconds = unprocessedSeconds + cpuSeconds / CORE_COUNT + (isPaused ? PAUSE_SECONDS : 0);
         double utilization = Math.min(1, demandSeconds / STEP_SECONDS);
         unprocessedSeconds = Math.max(0, demandSeconds - STEP_SECONDS);
-        delaySeconds = unprocessedSeconds
+        delaySeconds = jitterSeconds
+                + unprocessedSeconds
                 + random.nextDouble(0.5, 1.5) * TASK_SECONDS * utilization / Math.max(0.1, 1 - utilization);
         policy.recordSample(new LoadSample(STEP_SECONDS, utilization, delaySeconds, 0), peerReports);
         receivedReport = sentReport;
