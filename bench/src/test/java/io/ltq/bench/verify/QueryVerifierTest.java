@@ -182,7 +182,7 @@ class QueryVerifierTest {
                 Map.of(),
                 11,
                 1,
-                List.of(new SimulatorReport.Violation(5, List.of(), 0)),
+                List.of(new SimulatorReport.Violation(5, List.of(), List.of(), 0)),
                 Map.of(),
                 List.of());
 

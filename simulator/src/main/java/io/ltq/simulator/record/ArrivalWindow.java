@@ -1,5 +1,7 @@
 package io.ltq.simulator.record;
 
+import java.util.function.IntFunction;
+import java.net.SocketAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,11 +17,12 @@ final class ArrivalWindow {
     private final Int2IntOpenHashMap countsByPod = new Int2IntOpenHashMap();
     private long[] arrivalMicros = new long[1024];
     private int[] pods = new int[1024];
+    private SocketAddress[] senders = new SocketAddress[1024];
     private long headSequence;
     private long tailSequence;
 
     /** Returns the pod's count, including this arrival. {@code nowMicros} must never decrease. */
-    int addArrival(int pod, long nowMicros) {
+    int addArrival(int pod, SocketAddress sender, long nowMicros) {
         while (headSequence < tailSequence && nowMicros - arrivalMicros[getIndex(headSequence)] >= WINDOW_MICROS) {
             int expiredPod = pods[getIndex(headSequence++)];
             if (countsByPod.addTo(expiredPod, -1) == 1) {
@@ -32,15 +35,24 @@ final class ArrivalWindow {
         int index = getIndex(tailSequence++);
         arrivalMicros[index] = nowMicros;
         pods[index] = pod;
+        senders[index] = sender;
         return countsByPod.addTo(pod, 1) + 1;
     }
 
-    /** Scans the whole window. */
     List<Long> listArrivalMicros(int pod) {
-        List<Long> arrivals = new ArrayList<>();
+        return mapArrivals(pod, index -> arrivalMicros[index]);
+    }
+
+    List<String> listSenders(int pod) {
+        return mapArrivals(pod, index -> String.valueOf(senders[index]));
+    }
+
+    /** Scans the whole window. */
+    private <T> List<T> mapArrivals(int pod, IntFunction<T> mapIndex) {
+        List<T> arrivals = new ArrayList<>();
         for (long sequence = headSequence; sequence < tailSequence; sequence++) {
             if (pods[getIndex(sequence)] == pod) {
-                arrivals.add(arrivalMicros[getIndex(sequence)]);
+                arrivals.add(mapIndex.apply(getIndex(sequence)));
             }
         }
         return arrivals;
@@ -55,6 +67,8 @@ final class ArrivalWindow {
         int capacity = pods.length;
         pods = Arrays.copyOf(pods, capacity * 2);
         arrivalMicros = Arrays.copyOf(arrivalMicros, capacity * 2);
+        senders = Arrays.copyOf(senders, capacity * 2);
+        System.arraycopy(senders, 0, senders, capacity, capacity);
         System.arraycopy(pods, 0, pods, capacity, capacity);
         System.arraycopy(arrivalMicros, 0, arrivalMicros, capacity, capacity);
     }

@@ -1,5 +1,6 @@
 package io.ltq.simulator.record;
 
+import java.net.SocketAddress;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.record.SimulatorReport.Violation;
 import io.ltq.simulator.record.SimulatorReport.WatchedPod;
@@ -37,18 +38,18 @@ public final class RequestRecorder {
         this.stalls = stalls;
     }
 
-    public void recordArrival(long document, int user, boolean isHttp2, long arrivalMicros) {
+    public void recordArrival(long document, int user, SocketAddress sender, boolean isHttp2, long arrivalMicros) {
         requestCount++;
         http2RequestCount += isHttp2 ? 1 : 0;
         if (document == PodContent.NO_DOCUMENT) {
             return;
         }
         int pod = PodContent.getPod(document);
-        int windowCount = window.addArrival(pod, arrivalMicros);
+        int windowCount = window.addArrival(pod, sender, arrivalMicros);
         maxWindowCount = Math.max(maxWindowCount, windowCount);
         if (windowCount > POD_REQUEST_LIMIT && ++violationCount <= MAX_STORED_VIOLATION_COUNT) {
             violations.add(
-                    new Violation(pod, window.listArrivalMicros(pod), stalls.getRecentStallMillis(arrivalMicros)));
+                    new Violation(pod, window.listArrivalMicros(pod), window.listSenders(pod), stalls.getRecentStallMillis(arrivalMicros)));
         }
         if (watchedPods.contains(pod)) {
             countersByPod.computeIfAbsent(pod, key -> new PodCounters()).addRequest(user, windowCount);

@@ -1,5 +1,6 @@
 package io.ltq.simulator.record;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,10 +30,11 @@ public record SimulatorReport(
     /**
      * More than ten arrivals at one pod within 1,000 ms.
      *
+     * @param senders the client address of each arrival; null in a report that an earlier version stored
      * @param recentStallMillis the longest stall of the pod's event loop that ended within the two preceding
      *     seconds; an arrival can have been recorded that much too late
      */
-    public record Violation(int pod, List<Long> arrivalEpochMicros, long recentStallMillis) {}
+    public record Violation(int pod, List<Long> arrivalEpochMicros, @Nullable List<String> senders, long recentStallMillis) {}
 
     /** The figures of one pod. In {@code requestsByUser}, -1 stands for anonymous requests. */
     public record WatchedPod(long requestCount, int maxWindowCount, Map<Integer, Long> requestsByUser) {

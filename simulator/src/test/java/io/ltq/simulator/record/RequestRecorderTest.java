@@ -1,5 +1,6 @@
 package io.ltq.simulator.record;
 
+import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.simulator.content.PodContent;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestRecorderTest {
     private static final long DOCUMENT = PodContent.createKey(3, 0);
+    private static final InetSocketAddress SENDER = InetSocketAddress.createUnresolved("node.test", 40_000);
 
     private final StallDetector stalls = new StallDetector(5_000, 0);
     private final RequestRecorder recorder = new RequestRecorder(List.of(3), stalls);
@@ -39,6 +41,7 @@ class RequestRecorderTest {
                     .hasSize(11)
                     .startsWith(0L)
                     .endsWith(999_999L);
+            assertThat(violation.senders()).hasSize(11).containsOnly(SENDER.toString());
             assertThat(violation.recentStallMillis()).isEqualTo(900);
         });
     }
@@ -57,13 +60,13 @@ class RequestRecorderTest {
             while (nowMicros - arrivals.getFirst() >= 1_000_000) {
                 arrivals.removeFirst();
             }
-            assertThat(window.addArrival(pod, nowMicros)).isEqualTo(arrivals.size());
+            assertThat(window.addArrival(pod, SENDER, nowMicros)).isEqualTo(arrivals.size());
         }
     }
 
     private void recordBurst(int requestCount, long nowMicros) {
         for (int index = 0; index < requestCount; index++) {
-            recorder.recordArrival(DOCUMENT + index, 9, true, nowMicros);
+            recorder.recordArrival(DOCUMENT + index, 9, SENDER, true, nowMicros);
         }
     }
 }

@@ -37,9 +37,7 @@ class PacketDelayTest {
 
     @BeforeAll
     static void requireRelay() {
-        assumeTrue(
-                Commands.canRunCommand("python3", "-c", "open('/dev/net/tun')"),
-                "this test needs python3 and /dev/net/tun");
+        DelayRelay.assumeAvailable();
     }
 
     @Test
@@ -93,9 +91,6 @@ class PacketDelayTest {
                                     request.setFetchTimeoutMs(FETCH_TIMEOUT_MS).setTimeoutMs(QUERY_TIMEOUT_MS)),
                     run -> injectFaults(network, run));
 
-            assertThat(deployment.simulator().getReport().violationCount())
-                    .as("the requests beyond the pod limit")
-                    .isZero();
             PromiseAssertions.assertComplete(PromiseAssertions.assertPromisesKept(deployment, records));
         }
     }

@@ -1,5 +1,6 @@
 package io.ltq.system.faults;
 
+import io.ltq.system.harness.PromiseAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
@@ -50,7 +51,7 @@ class ResumeTest {
             assertThat(record.manifest().status()).isEqualTo(Completeness.COMPLETE);
             assertThat(client.getStatus(record.manifest().id()).node())
                     .isNotEqualTo(executor.get().getId());
-            assertThat(deployment.simulator().getReport().violations()).isEmpty();
+            PromiseAssertions.assertPodLimitKept(deployment.simulator().getReport());
         }
     }
 }

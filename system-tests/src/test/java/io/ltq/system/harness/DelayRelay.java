@@ -1,5 +1,8 @@
 package io.ltq.system.harness;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.ltq.system.fixture.Commands;
+import io.ltq.system.fixture.FaultLog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,9 +14,11 @@ public final class DelayRelay implements AutoCloseable {
     private static final String SCRIPT_PATH = "system-tests/src/test/resources/delay_relay.py";
 
     private final Process process;
+    private final String receiverDevice;
 
     /** Creates the devices in this JVM's network namespace. Only what {@code senderDevice} transmits is delayed. */
     DelayRelay(String senderDevice, String receiverDevice) throws IOException {
+        this.receiverDevice = receiverDevice;
         String script = Path.of(System.getProperty("ltq.home"), SCRIPT_PATH).toString();
         process = new ProcessBuilder("python3", script, senderDevice, receiverDevice)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -21,6 +26,13 @@ public final class DelayRelay implements AutoCloseable {
         if (process.inputReader(UTF_8).readLine() == null) {
             throw new IOException(script + " could not create " + senderDevice + " and " + receiverDevice);
         }
+    }
+
+    /** Skips the calling test where the relay cannot run. */
+    public static void assumeAvailable() {
+        assumeTrue(
+                Commands.canRunCommand("python3", "-c", "open('/dev/net/tun')"),
+                "this test needs python3 and /dev/net/tun");
     }
 
     public void setDelay(Duration delay) throws IOException {
@@ -32,6 +44,7 @@ public final class DelayRelay implements AutoCloseable {
         process.outputWriter(UTF_8)
                 .append(delay.toMillis() + " " + destinationAddress + "\n")
                 .flush();
+        FaultLog.recordEvent("packet delay of %d ms from %s to %s".formatted(delay.toMillis(), receiverDevice, destinationAddress.isEmpty() ? "all" : destinationAddress));
     }
 
     @Override

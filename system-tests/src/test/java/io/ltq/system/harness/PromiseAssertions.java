@@ -1,5 +1,10 @@
 package io.ltq.system.harness;
 
+import java.util.stream.Collectors;
+import java.time.temporal.ChronoUnit;
+import java.time.Duration;
+import java.time.Instant;
+import io.ltq.system.fixture.FaultLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
@@ -38,14 +43,37 @@ public final class PromiseAssertions {
                         .max()
                         .orElse(0));
         assertThat(accepted).isNotEmpty();
+        assertPodLimitKept(report);
         accepted.parallelStream().forEach(deployment::assertVerified);
-        assertThat(RunVerifier.verifyPodLimit(report)).isEmpty();
         for (ClusterProcess node : deployment.cluster().getNodes()) {
             assertThat(node.readLog().lines().filter(line -> line.contains("level=ERROR")))
                     .as("the errors that %s logged", node)
                     .isEmpty();
         }
         return accepted;
+    }
+
+    /** A failure lists the arrivals of each stored violation with their senders, after the faults that preceded them. */
+    public static void assertPodLimitKept(SimulatorReport report) {
+        assertThat(report.violationCount())
+                .withFailMessage(() -> report.violationCount() + " requests exceeded the pod limit"
+                        + report.violations().stream().map(PromiseAssertions::describeViolation).collect(Collectors.joining()))
+                .isZero();
+    }
+
+    private static String describeViolation(SimulatorReport.Violation violation) {
+        List<Instant> arrivals = violation.arrivalEpochMicros().stream()
+                .map(micros -> Instant.EPOCH.plus(micros, ChronoUnit.MICROS))
+                .toList();
+        Instant start = arrivals.get(0);
+        StringBuilder description = new StringBuilder("%npod %d at %s, after a simulator stall of %d ms:"
+                        .formatted(violation.pod(), start, violation.recentStallMillis()))
+                .append(FaultLog.describeEvents(start, arrivals.get(arrivals.size() - 1)));
+        for (int index = 0; index < arrivals.size(); index++) {
+            description.append(FaultLog.formatLine(
+                    Duration.between(start, arrivals.get(index)), "request from " + violation.senders().get(index)));
+        }
+        return description.toString();
     }
 
     public static void assertComplete(List<QueryRecord> records) {

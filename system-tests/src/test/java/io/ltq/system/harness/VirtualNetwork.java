@@ -1,5 +1,6 @@
 package io.ltq.system.harness;
 
+import io.ltq.system.fixture.FaultLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cli.cluster.ClusterDescription;
@@ -95,6 +96,7 @@ public final class VirtualNetwork implements AutoCloseable {
     public void dropPackets(List<ClusterProcess> senders, List<ClusterProcess> receivers) throws IOException {
         String addresses =
                 senders.stream().map(sender -> sender.getUrl().getHost()).collect(Collectors.joining(","));
+        FaultLog.recordEvent("packet loss from " + senders + " to " + receivers);
         for (ClusterProcess receiver : receivers) {
             runNft(receiver, "add rule ip faults input iifname eth0 ip saddr { " + addresses + " } drop");
         }
@@ -107,6 +109,7 @@ public final class VirtualNetwork implements AutoCloseable {
     }
 
     public void healNetwork() throws IOException {
+        FaultLog.recordEvent("end of packet loss");
         for (ClusterProcess process : deployment.cluster().listProcesses()) {
             runNft(process, "flush chain ip faults input");
         }
