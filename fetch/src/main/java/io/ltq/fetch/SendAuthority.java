@@ -21,7 +21,7 @@ public interface SendAuthority {
     /** For how long after its write the kernel may retransmit a request. */
     long RETRANSMISSION_BOUND_NANOS = 2_200_000_000L;
 
-    /** The assumed bound on the time that a request which its server's host has received needs to reach the pod. */
+    /** The assumed bound on the time that a request needs to reach the pod once its server has read it or a later one. */
     long FORWARDING_BOUND_NANOS = 500_000_000L;
 
     /** The authority of a process that shares its pods with no other. */

@@ -67,6 +67,14 @@ abstract class Connection {
     /** Confirms the arrival of {@code transfer} from evidence that must be polled, if there is any. */
     void updateConfirmation(Transfer transfer) {}
 
+    /** Returns whether confirmations come from the server's process, rather than from its kernel. */
+    abstract boolean isConfirmedByProcess();
+
+    /** Returns whether other connections show that the server has read what this one delivered before {@code timeNanos}. */
+    boolean hasServerReadUntil(long timeNanos) {
+        return false;
+    }
+
     /** Returns whether a round trip that began at {@code sinceNanos} or later has completed; if not, begins one. */
     abstract boolean verifyRoundTrip(long sinceNanos);
 

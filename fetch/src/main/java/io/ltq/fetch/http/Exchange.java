@@ -73,6 +73,13 @@ public interface Exchange {
      */
     void onArrivalBounded(long delayNanos);
 
+    /**
+     * Is called about every 100 ms while the arrival of an ended request has no bound because its server does not read.
+     *
+     * @param silenceNanos for how long the server's process has not reacted to probes
+     */
+    void onUnread(long silenceNanos);
+
     /** Receives the final response head and returns whether the body is needed. */
     boolean onHead(ResponseHead head);
 

@@ -31,6 +31,7 @@ final class Http1Connection extends Connection {
 
     private final byte[] commonHead;
     private final long connectionId;
+    private final long establishedNanos;
     private @Nullable Transfer transfer;
     private long probeSentNanos;
     private boolean probing;
@@ -40,7 +41,8 @@ final class Http1Connection extends Connection {
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
         commonHead = pool.http1CommonHead;
-        connectionId = pool.overload.addConnection(pool.origin.secure(), client.clock.updateTime());
+        establishedNanos = client.clock.updateTime();
+        connectionId = pool.overload.addConnection(pool.origin.secure(), establishedNanos);
         channel.pipeline()
                 .addLast(
                         new HttpResponseDecoder(new HttpDecoderConfig()
@@ -112,6 +114,18 @@ final class Http1Connection extends Connection {
     }
 
     @Override
+    boolean isConfirmedByProcess() {
+        return false;
+    }
+
+    /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */
+    @Override
+    boolean hasServerReadUntil(long timeNanos) {
+        return pool.overload.hasProcessedUntil(connectionId, timeNanos)
+                && (reused || pool.origin.secure() || pool.newestAnsweredConnectionNanos >= timeNanos);
+    }
+
+    @Override
     boolean verifyRoundTrip(long sinceNanos) {
         if (pool.overload.isOverloaded(client.clock.getNanos())) {
             return pool.overload.hasProcessedUntil(connectionId, sinceNanos);
@@ -171,6 +185,7 @@ final class Http1Connection extends Connection {
         long nowNanos = client.clock.updateTime();
         pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
         pool.overload.recordResponse(connectionId, current.sentNanos, nowNanos, pool.getBusyCount());
+        pool.newestAnsweredConnectionNanos = Math.max(pool.newestAnsweredConnectionNanos, establishedNanos);
         setProbing(false);
         current.confirmArrival(nowNanos);
         current.receiveHead(head);

@@ -48,6 +48,8 @@ final class Http2Connection extends Connection {
     private long maxStreamCount = Integer.MAX_VALUE;
     private int nextStreamId = 1;
     private boolean draining;
+    /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
+    private boolean windowLimited;
     private boolean reportedAvailable = true;
     private boolean reportedIdle = true;
 
@@ -66,8 +68,10 @@ final class Http2Connection extends Connection {
     @Override
     void sendRequests(ArrayDeque<Exchange> queue) {
         boolean corked = false;
-        while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked()) {
-            ByteBuf requests = encodeRequests(queue);
+        long sendableBytes = getSendableBytes();
+        while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked() && sendableBytes > 0) {
+            ByteBuf requests = encodeRequests(queue, Math.min(sendableBytes, MAX_WRITE_BYTES));
+            sendableBytes -= requests.readableBytes();
             if (written.isEmpty()) {
                 requests.release();
                 break;
@@ -81,6 +85,7 @@ final class Http2Connection extends Connection {
         if (corked) {
             setCorked(false);
         }
+        windowLimited = sendableBytes <= 0;
         client.monitorConnection(this);
         reportState();
     }
@@ -98,6 +103,11 @@ final class Http2Connection extends Connection {
     @Override
     boolean hasUnauthorizedRequest() {
         return liveness.hasUnauthorizedRequest(client.clock.getNanos());
+    }
+
+    @Override
+    boolean isConfirmedByProcess() {
+        return true;
     }
 
     @Override
@@ -126,6 +136,7 @@ final class Http2Connection extends Connection {
         } else if (liveness.hasUnconfirmedRequest(nowNanos - Transfer.TOLERATED_TRANSIT_NANOS)) {
             sendPing();
         }
+        resumeIfWindowLimited();
         return liveness.hasUnconfirmedRequest(nowNanos);
     }
 
@@ -142,6 +153,7 @@ final class Http2Connection extends Connection {
         long nowNanos = client.clock.updateTime();
         liveness.roundTrips.recordReceipt(nowNanos);
         pool.roundTrips.recordReceipt(nowNanos);
+        resumeIfWindowLimited();
     }
 
     /** Overlaps the cache misses on requests that were last touched a response time ago. */
@@ -235,13 +247,30 @@ final class Http2Connection extends Connection {
     }
 
     /**
+     * Nothing bounds for how long the kernel of a paused process keeps bytes that exceed the congestion window. On a slow path
+     * requests therefore wait in the pool, before their authority check. The last one may exceed the window, which the permit
+     * that a successor holds back covers. See journal/pod-permits.md.
+     */
+    private long getSendableBytes() {
+        return !liveness.isConfirmingPromptly(client.clock.getNanos()) && channel instanceof EpollSocketChannel socket
+                ? TcpLiveness.getSendableBytes(socket)
+                : Long.MAX_VALUE;
+    }
+
+    private void resumeIfWindowLimited() {
+        if (windowLimited) {
+            pool.requestDispatch();
+        }
+    }
+
+    /**
      * Encodes the next write's requests and lists them in {@link #written}. Deferred requests are reversed, so that the
      * following write begins with the tokens that are still in the HPACK table.
      */
-    private ByteBuf encodeRequests(ArrayDeque<Exchange> queue) {
+    private ByteBuf encodeRequests(ArrayDeque<Exchange> queue, long maxBytes) {
         written.clear();
         ByteBuf output = channel.alloc().ioBuffer(8192);
-        while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < MAX_WRITE_BYTES) {
+        while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < maxBytes) {
             Exchange exchange = queue.remove();
             Transfer transfer = new Transfer(exchange, this, nextStreamId);
             switch (exchange.beginWrite(transfer)) {

@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 
 /**
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
  */
 final class Http2Liveness {
     private static final long NO_PING = -1;
+    private static final long MAX_PROMPT_CONFIRMATION_NANOS = MILLISECONDS.toNanos(100);
 
     final RoundTrips roundTrips = new RoundTrips();
     /** In the order of writing. A cancelled transfer stays here, because its request may still arrive. */
@@ -16,6 +18,7 @@ final class Http2Liveness {
 
     private long pingSentNanos = NO_PING;
     private int lastStreamIdBeforePing;
+    private long lastConfirmationDelayNanos = Long.MAX_VALUE;
 
     void addTransfer(Transfer transfer) {
         unconfirmed.add(transfer);
@@ -49,6 +52,12 @@ final class Http2Liveness {
         return !unconfirmed.isEmpty() && unconfirmed.getFirst().sentNanos <= sentByNanos;
     }
 
+    /** Returns whether confirmations arrive so promptly that no request can be waiting long in the send buffer. */
+    boolean isConfirmingPromptly(long nowNanos) {
+        return lastConfirmationDelayNanos < MAX_PROMPT_CONFIRMATION_NANOS
+                && !hasUnconfirmedRequest(nowNanos - MAX_PROMPT_CONFIRMATION_NANOS);
+    }
+
     boolean hasUnauthorizedRequest(long sentByNanos) {
         return hasUnconfirmedRequest(sentByNanos)
                 && unconfirmed.stream()
@@ -74,7 +83,9 @@ final class Http2Liveness {
 
     private void confirmStreams(int lastStreamId, long nowNanos) {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().streamId <= lastStreamId) {
-            unconfirmed.remove().confirmArrival(nowNanos);
+            Transfer transfer = unconfirmed.remove();
+            lastConfirmationDelayNanos = nowNanos - transfer.sentNanos;
+            transfer.confirmArrival(nowNanos);
         }
     }
 }

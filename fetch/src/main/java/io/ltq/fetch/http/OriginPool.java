@@ -33,6 +33,8 @@ final class OriginPool {
 
     /** Since when {@link #queue} has not been empty. */
     long backlogStartNanos;
+    /** When the newest HTTP/1.1 connection that has had a response was established. */
+    long newestAnsweredConnectionNanos = -1;
 
     /** The last is used first, so that surplus connections stay idle and expire. */
     private final ConnectionList available = new ConnectionList();

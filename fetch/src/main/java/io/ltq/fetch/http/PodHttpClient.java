@@ -55,6 +55,9 @@ public final class PodHttpClient implements AutoCloseable {
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
+    /** Separate from the pools, which are removed with their last connection. */
+    private final Map<OriginRules, UnreadRequests> unreadRequests = new HashMap<>();
+
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
     private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
     /** Pools that need a connection and may not open it yet, or that are unused and may not be removed yet. */
@@ -199,6 +202,14 @@ public final class PodHttpClient implements AutoCloseable {
         pools.remove(pool.rules, pool);
         waitingPools.remove(pool);
         backlogMonitor.removePool(pool);
+    }
+
+    UnreadRequests getUnreadRequests(OriginRules rules) {
+        return unreadRequests.computeIfAbsent(rules, key -> new UnreadRequests(this, key));
+    }
+
+    void removeUnreadRequests(OriginRules rules) {
+        unreadRequests.remove(rules);
     }
 
     void setIdle(Connection connection, boolean idle) {

@@ -38,6 +38,21 @@ final class TcpLiveness {
         return Math.max(0, timeoutNanos - MIN_RETRANSMISSION_TIMEOUT_NANOS);
     }
 
+    /**
+     * Returns how many more bytes TCP would transmit without waiting for a slow round trip. That is the unused part of the
+     * congestion window, unless everything is acknowledged and round trips are short.
+     */
+    static long getSendableBytes(EpollSocketChannel socket) {
+        if (!socket.isActive()) {
+            return 0;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        if (info.unacked() == 0 && MICROSECONDS.toNanos(info.rto()) <= 2 * MIN_RETRANSMISSION_TIMEOUT_NANOS) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(0, info.sndCwnd() - info.unacked()) * info.sndMss();
+    }
+
     /** Makes the kernel probe the peer whenever it has no recent acknowledgement, the first time at once. */
     static void setProbing(EpollSocketChannel socket, boolean probing) {
         if (socket.isActive()) {

@@ -34,9 +34,9 @@ final class Transfer implements Exchange.Handle {
     private static final int MAX_INLINE_BYTES = 256 * 1024;
 
     final Exchange exchange;
+    final Connection connection;
     final int streamId;
     final long sentNanos;
-    private final Connection connection;
     private @Nullable ResponseHead head;
     private @Nullable BodyBuffer buffer;
     private int contentLength = -1;
@@ -46,6 +46,8 @@ final class Transfer implements Exchange.Handle {
 
     private long lastProgressNanos;
     private boolean arrivalBounded;
+    /** Whether {@link UnreadRequests} will bound the arrival. */
+    private boolean awaitingEvidence;
     private boolean ended;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
@@ -70,11 +72,22 @@ final class Transfer implements Exchange.Handle {
 
     /** An unconfirmed request has no bound while its connection is open: it may still be in the send buffer. */
     void boundArrivalIfEnded() {
-        if (ended && (isConfirmed() || connection.isClosedByPeer())) {
-            boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
-        } else if (ended && connection.isClosed()) {
-            boundArrival(SendAuthority.ARRIVAL_BOUND_NANOS);
+        if (!ended || arrivalBounded || awaitingEvidence) {
+            return;
         }
+        if (connection.isClosedByPeer() || (isConfirmed() && connection.isConfirmedByProcess())) {
+            boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
+        } else if (connection.isClosed()) {
+            awaitReadEvidence();
+        }
+    }
+
+    /** Bounds the arrival of a request that was reset at {@code resetNanos}, whose server read at {@code evidenceNanos}. */
+    void boundArrivalAfterReset(long resetNanos, long evidenceNanos) {
+        long latestNanos = Math.max(
+                evidenceNanos + SendAuthority.FORWARDING_BOUND_NANOS,
+                resetNanos + (isConfirmed() ? SendAuthority.FORWARDING_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS));
+        boundArrival(latestNanos - connection.client.clock.getNanos());
     }
 
     /** Takes the time of the confirmation, which is in the past, as that of the arrival at the pod itself. */
@@ -192,6 +205,18 @@ final class Transfer implements Exchange.Handle {
         if (buffer != null) {
             buffer.releaseReservation();
             buffer = null;
+        }
+    }
+
+    /** A server may read a slightly later request first, so evidence must follow the confirmation by the forwarding bound. */
+    private void awaitReadEvidence() {
+        long nowNanos = connection.client.clock.getNanos();
+        long evidenceStartNanos = isConfirmed() ? confirmedNanos + SendAuthority.FORWARDING_BOUND_NANOS : nowNanos;
+        if (connection.hasServerReadUntil(evidenceStartNanos)) {
+            boundArrivalAfterReset(nowNanos, nowNanos);
+        } else if (!connection.client.isClosed()) {
+            awaitingEvidence = true;
+            connection.client.getUnreadRequests(connection.pool.rules).addTransfer(this, evidenceStartNanos);
         }
     }
 

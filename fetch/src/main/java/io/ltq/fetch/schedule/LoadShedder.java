@@ -39,8 +39,8 @@ final class LoadShedder {
     }
 
     /** Skips the waiters that would time out like the pod's last requests. */
-    void skipIfUnavailable(Pod pod, PodQueue queue, long nowNanos) {
-        if (nowNanos < pod.unavailableUntilNanos && scheduler.clock.getMonotonicNanos() - pod.evidenceExpiryNanos < 0) {
+    void skipIfUnavailable(Pod pod, PodQueue queue) {
+        if (pod.getRemainingUnavailableNanos(scheduler.clock) > 0) {
             for (PodRequest request : queue.listRequests()) {
                 skipWaiters(
                         request,
@@ -52,7 +52,7 @@ final class LoadShedder {
 
     /** Reviews a queue that waits for the pod, not for authority. */
     void reviewQueue(Pod pod, PodQueue queue, long nowNanos) {
-        skipIfUnavailable(pod, queue, nowNanos);
+        skipIfUnavailable(pod, queue);
         if (nowNanos < pod.pausedUntilNanos) {
             FetchResult result = pod.pauseStatus == RetryPolicy.TOO_MANY_REQUESTS ? RATE_LIMITED : UNAVAILABLE;
             for (PodRequest request : queue.listRequests()) {

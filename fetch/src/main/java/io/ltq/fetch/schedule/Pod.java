@@ -165,6 +165,18 @@ final class Pod {
         return (PermitLimiter.RELEASE_DELAY_NANOS + meanArrivalNanos) / permitCount;
     }
 
+    /** For {@code durationNanos}, skips the queued waiters whose fetch timeout is at most {@code observedSilenceNanos}. */
+    void markUnavailable(long observedSilenceNanos, long durationNanos, RunningClock clock) {
+        silenceNanos = observedSilenceNanos;
+        unavailableUntilNanos = clock.getNanos() + durationNanos;
+        evidenceExpiryNanos = clock.getMonotonicNanos() + durationNanos;
+    }
+
+    /** Returns a positive time only while the pod is marked unavailable. */
+    long getRemainingUnavailableNanos(RunningClock clock) {
+        return Math.min(unavailableUntilNanos - clock.getNanos(), evidenceExpiryNanos - clock.getMonotonicNanos());
+    }
+
     void recordResponse(long responseTimeNanos, long arrivalTimeNanos, long nowNanos) {
         meanArrivalNanos += (arrivalTimeNanos - meanArrivalNanos) / 8;
         meanResponseNanos += (responseTimeNanos - meanResponseNanos) / 8;

@@ -160,6 +160,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public void onUnread(long silenceNanos) {
+        scheduler.stragglers.recordUnreadRequest(this, silenceNanos);
+    }
+
+    @Override
     public boolean onHead(ResponseHead head) {
         answered = true;
         pod.recordResponse(

@@ -106,7 +106,7 @@ final class RequestDispatcher {
         // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
         boolean awaitsResponse = pod.faultDelayed && StragglerMonitor.mayBecomeUnavailable(pod);
         if (pod.faultDelayed && permitCount > 0) {
-            shedder.skipIfUnavailable(pod, queue, nowNanos);
+            shedder.skipIfUnavailable(pod, queue);
         }
         long nextPromotionNanos = queue.promoteDueRequests(nowNanos);
         long nextSendNanos =

@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import io.ltq.fetch.RunningClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +19,8 @@ final class StragglerMonitor {
     /** Until the permits of the requests that timed out are free again. */
     private static final long UNAVAILABLE_NANOS =
             SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
+    /** Longer than the interval between two reports of an unread request. */
+    private static final long UNREAD_UNAVAILABLE_NANOS = MILLISECONDS.toNanos(300);
     /** A hedge leaves this many permits for the documents that the slow one links to. */
     private static final int HEDGE_RESERVE_PERMITS = 4;
     /** A request whose timeout awaits a probe is checked again after this fraction of the time since it was due. */
@@ -78,9 +81,24 @@ final class StragglerMonitor {
     /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
     void recordUnreachable(Pod pod) {
         if (++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
-            pod.silenceNanos = Long.MAX_VALUE;
-            pod.unavailableUntilNanos = scheduler.clock.getNanos() + UNAVAILABLE_NANOS;
-            pod.evidenceExpiryNanos = scheduler.clock.getMonotonicNanos() + UNAVAILABLE_NANOS;
+            pod.markUnavailable(Long.MAX_VALUE, UNAVAILABLE_NANOS, scheduler.clock);
+        }
+    }
+
+    /** An unread request keeps its permit indefinitely, so queued waiters must be skipped instead of timing out in turn. */
+    void recordUnreadRequest(PodExchange exchange, long silenceNanos) {
+        Pod pod = exchange.request.pod;
+        RunningClock clock = scheduler.clock;
+        if (exchange.startNanos < pod.lastResponseNanos) {
+            return;
+        }
+        long remainingNanos = pod.getRemainingUnavailableNanos(clock);
+        pod.markUnavailable(
+                remainingNanos > 0 ? Math.max(pod.silenceNanos, silenceNanos) : silenceNanos,
+                Math.max(remainingNanos, UNREAD_UNAVAILABLE_NANOS),
+                clock);
+        if (pod.queue != null) {
+            scheduler.wheel.schedulePod(pod, clock.getNanos());
         }
     }
 

@@ -1,0 +1,137 @@
+package io.ltq.fetch.http;
+
+import io.netty.handler.ssl.SslHandler;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.fetch.pod.OriginRules;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import java.net.ConnectException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tests whether a server's process accepts connections and reads, without a request and therefore without a permit. A probe
+ * connects and closes its own direction. Only the process can close the other direction, send bytes or complete a TLS
+ * handshake. A refused connection counts too, because the process that held the unread requests has exited.
+ *
+ * <p>Times are on the running clock. Confined to the client's event loop.
+ */
+final class ReadProbe {
+    /** A probe is replaced if its connection, or the reply after that, takes this long. */
+    private static final long STEP_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    /** The probes that succeeded. */
+    final RoundTrips roundTrips = new RoundTrips();
+
+    private final PodHttpClient client;
+    private final OriginRules rules;
+    /** Whether the latest probe succeeded. Completing it closes that probe's connection. */
+    private CompletableFuture<Boolean> outcome = CompletableFuture.completedFuture(false);
+
+    private long nextProbeNanos;
+    private long silentSinceNanos;
+    /** Whether a probe has connected since the last success. Connecting again is no progress. */
+    private boolean connected;
+
+    ReadProbe(PodHttpClient client, OriginRules rules) {
+        this.client = client;
+        this.rules = rules;
+        silentSinceNanos = client.clock.getNanos();
+    }
+
+    /** Starts a probe if the previous one has succeeded or its step timeout has passed. */
+    void continueProbing(long nowNanos) {
+        if (nowNanos < nextProbeNanos) {
+            return;
+        }
+        cancelProbe();
+        if (client.tryReserveConnection(0, 1)) {
+            startProbe(nowNanos);
+        } else {
+            restartSilence(nowNanos);
+        }
+    }
+
+    void cancelProbe() {
+        outcome.complete(false);
+    }
+
+    void restartSilence(long nowNanos) {
+        silentSinceNanos = nowNanos;
+    }
+
+    /** Returns for how long probes have made no progress, less the tolerated transit time. */
+    long getSilenceNanos(long nowNanos) {
+        return Math.max(0, nowNanos - silentSinceNanos - Transfer.TOLERATED_TRANSIT_NANOS);
+    }
+
+    private void startProbe(long startNanos) {
+        nextProbeNanos = startNanos + STEP_TIMEOUT_NANOS;
+        CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, () -> {});
+        CompletableFuture<Boolean> current = new CompletableFuture<>();
+        outcome = current;
+        current.thenAccept(succeeded -> {
+            opening.cancel(false);
+            opening.thenAccept(Channel::close);
+            client.resources.releaseConnection();
+            if (succeeded) {
+                recordSuccess(startNanos);
+            }
+        });
+        opening.whenComplete((channel, error) -> {
+            if (error != null) {
+                current.complete(error instanceof ConnectException && !(error instanceof ConnectTimeoutException));
+            } else if (channel.pipeline().get(SslHandler.class) != null) {
+                current.complete(true);
+            } else {
+                awaitReply((DuplexChannel) channel, current);
+            }
+        });
+    }
+
+    private void awaitReply(DuplexChannel channel, CompletableFuture<Boolean> current) {
+        long nowNanos = client.clock.updateTime();
+        nextProbeNanos = nowNanos + STEP_TIMEOUT_NANOS;
+        if (!connected) {
+            connected = true;
+            restartSilence(nowNanos);
+        }
+        channel.pipeline().addLast(new ReplyReader(current));
+        channel.shutdownOutput();
+    }
+
+    private void recordSuccess(long startNanos) {
+        long nowNanos = client.clock.updateTime();
+        roundTrips.recordRoundTrip(startNanos, nowNanos);
+        nextProbeNanos = nowNanos;
+        connected = false;
+        restartSilence(nowNanos);
+    }
+
+    private static final class ReplyReader extends SimpleChannelInboundHandler<Object> {
+        private final CompletableFuture<Boolean> outcome;
+
+        ReplyReader(CompletableFuture<Boolean> outcome) {
+            this.outcome = outcome;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Object message) {
+            outcome.complete(true);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            outcome.complete(true);
+        }
+
+        /** TCP does not give up within the step timeout, so {@code cause} is a server that closes with a reset. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            outcome.complete(true);
+        }
+    }
+}

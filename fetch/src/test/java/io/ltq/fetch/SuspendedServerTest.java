@@ -1,0 +1,81 @@
+package io.ltq.fetch;
+
+import io.ltq.api.Reason;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.FetchResult.Missed;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The pod limit holds as a server's process sees it, although its kernel buffers requests beyond their timeout. */
+class SuspendedServerTest extends LoopbackFixture {
+    /** Longer than a request stays open, plus the arrival bound and the release delay of its permit. */
+    private static final long SUSPENSION_NANOS = SECONDS.toNanos(8);
+
+    /** Far less than the time after which permits are released without evidence. */
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsThePodLimitWhenTheServerResumes(Protocol protocol) throws InterruptedException {
+        TestServer server = startServer(protocol, Call::sendTurtle);
+        List<String> urls = createUrls(20, index -> server.getOrigin() + "/pod/" + index);
+        assertThat(fetchDocument(server.getOrigin() + "/other/doc")).isInstanceOf(Fetched.class);
+
+        fetchTimeoutMs = 1_000;
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        server.calls.get(0).context().executor().execute(resumption::join);
+        try {
+            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < SUSPENSION_NANOS; ) {
+                assertThat(fetchDocuments(urls, null))
+                        .isSubsetOf(new Missed(Reason.TIMEOUT, 0), new Missed(Reason.POD_UNAVAILABLE, 0));
+                Thread.sleep(100);
+            }
+            fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
+            var results = startQuery(urls, null);
+            resumption.complete(null);
+            assertThat(results).allSatisfy(result -> assertThat(result).succeedsWithin(RECOVERY_TIMEOUT).isInstanceOf(Fetched.class));
+        } finally {
+            resumption.complete(null);
+        }
+        assertThat(countMaxArrivalsPerSecond(server.calls.subList(1, server.calls.size())))
+                .isLessThanOrEqualTo(SendAuthority.POD_PERMIT_COUNT);
+    }
+
+    /** The pod has no permit left for a request that could show that its server reads. */
+    @ParameterizedTest
+    @EnumSource
+    void retriesTheOnlyPodOfAnOriginAfterItsStall(Protocol protocol) {
+        AtomicBoolean stalled = new AtomicBoolean(true);
+        TestServer server = startServer(protocol, call -> {
+            if (!stalled.get()) {
+                call.sendTurtle();
+            }
+        });
+        List<String> urls = createUrls(20, index -> server.getOrigin() + "/pod/" + index);
+        fetchTimeoutMs = 1_000;
+        assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(Missed.class);
+
+        stalled.set(false);
+        await().atMost(RECOVERY_TIMEOUT).until(() -> fetchDocument(urls.get(19)) instanceof Fetched);
+    }
+
+    private static long countMaxArrivalsPerSecond(List<Call> calls) {
+        return calls.stream()
+                .mapToLong(first -> calls.stream()
+                        .mapToLong(call -> call.arrivalNanos() - first.arrivalNanos())
+                        .filter(offsetNanos -> offsetNanos >= 0 && offsetNanos < SECONDS.toNanos(1))
+                        .count())
+                .max()
+                .orElseThrow();
+    }
+}
