@@ -82,8 +82,53 @@ At 20 a second, three simulator machines were overloaded: in that run and the ne
 4-17% of their outgoing packets. Coverage fell to 69%, and **one pod saw 14 requests in a second**. The likely cause is a request that
 the server's kernel acknowledged but its process read only after the timeout. With twelve simulator machines the limit held.
 
-## An open failure
-At 3d6e407, with other fault tests running beside it, `PacketDelayTest.keepsThePodLimitOverHttp2` recorded 3 excess requests. It had
-passed before, and the test keeps no request log, so the cause is a guess. A request can wait one delayed round trip for the congestion
-window and then take 2 s itself, which passes the bound of 3 s; [fetch-timeouts.md](fetch-timeouts.md) saw an arrival after 4.3 s. A
-running owner resets such a connection, but a paused one cannot. The next step is a run with the request log.
+## Requests behind the congestion window
+At 3d6e407, with other fault tests running beside it, `PacketDelayTest.keepsThePodLimitOverHttp2` recorded 3 excess requests, and
+printed only that count. A violation now lists its arrivals, their senders, the preceding faults and the simulator's own stall.
+
+The guess was a request that waits one delayed round trip for the congestion window. A plain socket behind the relay, with the
+client's options and a delay of 2 s from time 0, confirms that the kernel does this:
+
+| Writes until 1.2 s | Bytes that arrived 2 s after their write | At 4.0 s |
+| --- | --- | --- |
+| 500 bytes every 20 ms, BBR | 5,500 | 24,500 |
+| The same, Reno | 5,000 | 25,000 |
+| 1,000 bytes every 300 ms, BBR | 2,000 | 2,000 |
+
+The first retransmission timeout cuts the window to one segment, so even a quiet connection sends nothing new until the first
+acknowledgement. That one also stops `TCP_USER_TIMEOUT`, 200 ms before it would fire. The true bound is therefore one round trip for
+each window of buffered bytes, plus the one-way delay, and no socket option limits it. A running owner resets such a connection
+after 900 ms and a killed one's kernel does so at once, but a paused one cannot.
+
+| Option | Verdict |
+| --- | --- |
+| A longer arrival bound | No constant is enough, and every failover would stay longer on 3 permits |
+| A shorter `TCP_USER_TIMEOUT` | It caused [congestion collapse](http-congestion.md), and never fires once TCP has adapted to the delay |
+| Read `TCP_INFO` before every flush, and write only what the window takes | Exact, but a system call per flush, and at most one window per tick on a fast path |
+| The same, only while confirmations take over 100 ms | Chosen. A busy, healthy connection pays nothing, and a quiet one a call of about 1 µs per flush |
+
+Requests that do not fit wait in the pool, before their authority check. No handover time changed. What is written in the first 100 ms of a
+delay can still exceed the window.
+
+This explains a broken bound, but not with certainty that one failure. In the test's usual timing the successor has all permits only
+at 5.8 s, so an arrival at 4.0 s is harmless. It takes a third round trip, a layout retired just before the pause (the previous fault's
+node is still rejoining then), or a simulator stall of about a second in addition.
+
+## Requests in a server's socket buffers
+Linux keeps received bytes readable after a reset, even on a connection that is still in the accept queue. `SuspendedServerTest` blocks a
+server's only thread for 8 s: over HTTP/1.1 it then read **30** requests for one pod at once. Over HTTP/2 the test passed, since a new
+connection carries no request before the server's SETTINGS, but nothing kept new requests a second apart from the buffered ones.
+
+A request whose connection this node resets now keeps its permit until the server's process shows that it reads. The difficulty is a
+pod whose permits are all held, at an origin with no other traffic.
+
+| Evidence | Verdict |
+| --- | --- |
+| A response to a later request | Used: free at a busy origin. A server without descriptors still answers on old connections, so a request on a new one needs a response on a newer one |
+| A request with a reserved permit | Each unanswered one is one more in the buffer |
+| Half-closing the request's own connection | Exact, but a thread that is blocked in a stalled pod's handler never sees it, and a pod that recovers would stay locked out |
+| Half-closing a new, empty connection | Used. It passes through the accept queue, only the process can answer it, and it is no request |
+
+Now both protocols stay at 10. A stalled pod at a working server gets its permits back as before: at a busy origin the evidence precedes
+the timeout, and a probe adds two round trips. While permits are held no request can time out, so the probe's silence marks the pod
+unavailable instead; otherwise its queue would wait for the deadline.

@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import io.netty.channel.ChannelFutureListener;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -95,7 +96,7 @@ final class Http2Connection extends Connection {
         streams.remove(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
         draining |= !transfer.isConfirmed() || getSilenceNanos() >= MAX_SILENCE_NANOS;
-        channel.write(Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
+        writeControlFrame(Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);
         reportState();
     }
@@ -240,7 +241,8 @@ final class Http2Connection extends Connection {
     }
 
     void sendControlFrame(ByteBuf frame) {
-        channel.writeAndFlush(frame);
+        writeControlFrame(frame);
+        channel.flush();
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             closeConnection(Failure.INTERRUPTED);
         }
@@ -294,9 +296,14 @@ final class Http2Connection extends Connection {
     private void sendPing() {
         if (liveness.tryBeginPing(client.clock.getNanos())) {
             // Not flushed here: a write error would end the transfers while the caller examines one.
-            channel.write(Http2Frames.writePing(channel.alloc().ioBuffer()));
+            writeControlFrame(Http2Frames.writePing(channel.alloc().ioBuffer()));
             client.flushLater(channel);
         }
+    }
+
+    /** An unobserved write error would look like a close by the server, after which no request can arrive. */
+    private void writeControlFrame(ByteBuf frame) {
+        channel.write(frame).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
     private void failStream(int streamId, Failure failure) {
