@@ -80,8 +80,8 @@ public final class PromiseAssertions {
         for (QueryRecord record : records) {
             assertThat(getEnd(record).status())
                     .as(
-                            "query %s with the reasons %s after %s",
-                            record.manifest().id(), getEnd(record).reasons(), record.attempts())
+                            "query %s with the reasons %s, first for %s, after %s",
+                            record.manifest().id(), getEnd(record).reasons(), record.manifest().documents().stream().filter(entry -> entry.reason() != null).limit(3).toList(), record.attempts())
                     .isEqualTo(Completeness.COMPLETE);
         }
     }
