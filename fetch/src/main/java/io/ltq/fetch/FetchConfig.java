@@ -31,7 +31,7 @@ public record FetchConfig(
         Duration maxFlushInterval,
         Duration hedgeDelay,
         List<X509Certificate> extraCaCertificates,
-        List<String> directOrigins) {
+        OriginSet directOrigins) {
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
@@ -53,8 +53,6 @@ public record FetchConfig(
         requireRange("The flush interval in milliseconds", maxFlushInterval.toMillis(), 0, MAX_FLUSH_INTERVAL_MS);
         requireRange("The hedge delay in milliseconds", hedgeDelay.toMillis(), 0, Integer.MAX_VALUE);
         extraCaCertificates = List.copyOf(extraCaCertificates);
-        directOrigins = List.copyOf(directOrigins);
-        parseDirectOrigins(directOrigins);
     }
 
     /** Creates settings under which every pod server may be behind a proxy. */
@@ -75,12 +73,23 @@ public record FetchConfig(
                 List.of());
     }
 
-    public OriginSet getDirectOriginSet() {
-        return parseDirectOrigins(directOrigins);
-    }
-
-    private static OriginSet parseDirectOrigins(List<String> directOrigins) {
-        return new OriginSet(directOrigins, "--direct-origin");
+    /** Parses {@code directOrigins}, whose hosts may contain wildcards. */
+    public FetchConfig(
+            long cacheBytes,
+            int maxDocumentBytes,
+            int maxConnections,
+            Duration maxFlushInterval,
+            Duration hedgeDelay,
+            List<X509Certificate> extraCaCertificates,
+            List<String> directOrigins) {
+        this(
+                cacheBytes,
+                maxDocumentBytes,
+                maxConnections,
+                maxFlushInterval,
+                hedgeDelay,
+                extraCaCertificates,
+                new OriginSet(directOrigins, "--direct-origin"));
     }
 
     /** Leaves an eighth of the descriptors to clients, peers and files, and stays within Linux's ephemeral ports. */

@@ -15,14 +15,9 @@ import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs a scheduler and an HTTP client on one event loop, and decides when to write. An idle loop writes at once. A busy
@@ -37,20 +32,6 @@ final class FetchLoop implements SchedulerHost {
     private static final int FULL_BATCHING_DEMAND = 6000;
 
     private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
-    private static final int PREFETCH_BATCH_SIZE = 128;
-    /**
-     * For how long after a tick new requests are accepted. Other threads can fill the inbox faster than an overloaded loop
-     * drains it, and that must not keep the loop from sending requests and reading responses.
-     */
-    private static final long ACCEPT_WINDOW_NANOS = RunningClock.MAX_TICK_NANOS;
-
-    /**
-     * The shares of a tick's period for accepting background requests, which is about a fifth of their total cost. They make
-     * a backlog wait here, where other requests pass it, instead of in the sockets. See journal/thread-layout.md.
-     */
-    private static final double BACKGROUND_SHARE = 0.5;
-
-    private static final double SATURATED_BACKGROUND_SHARE = 0.2;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
@@ -61,14 +42,10 @@ final class FetchLoop implements SchedulerHost {
     private final long maxFlushIntervalNanos;
     private final DominantOrigins dominantOrigins = new DominantOrigins();
 
-    private final Queue<List<Waiter>> inbox = new ConcurrentLinkedQueue<>();
-    private final Queue<Waiter> backgroundWaiters = new ArrayDeque<>();
-    private final List<Waiter> batch = new ArrayList<>();
-    private final AtomicInteger backlogCount = new AtomicInteger();
+    private final WaiterInbox inbox;
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
     private volatile boolean batching;
-    private long acceptUntilNanos;
     private long nextTickNanos;
     private boolean closed;
 
@@ -85,6 +62,7 @@ final class FetchLoop implements SchedulerHost {
         router = shared.router();
         maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
         clock = new RunningClock(shared.timeSource());
+        inbox = new WaiterInbox(clock, this::acceptWaiters);
         client = new PodHttpClient(connector, clock, counters, this::scheduleWork);
         scheduler = new PodScheduler(
                 this,
@@ -107,8 +85,7 @@ final class FetchLoop implements SchedulerHost {
             newCount += waiters.get(index).markCounted() ? 1 : 0;
         }
         counters.addRequestedDocuments(newCount);
-        backlogCount.addAndGet(waiters.size());
-        inbox.add(waiters);
+        inbox.addWaiters(waiters);
         if (!batching) {
             scheduleWork();
         } else if (containsUrgent(waiters) && !eventLoop.isShuttingDown()) {
@@ -118,7 +95,7 @@ final class FetchLoop implements SchedulerHost {
 
     /** Returns the number of submitted waiters that the scheduler has not yet received. Thread-safe. */
     int getBacklogCount() {
-        return backlogCount.get();
+        return inbox.getBacklogCount();
     }
 
     /** Thread-safe. */
@@ -182,58 +159,19 @@ final class FetchLoop implements SchedulerHost {
         }
         try {
             clock.updateTime();
-            drainInbox();
+            inbox.acceptSubmissions(batching);
             client.sendRequests(!batching);
         } finally {
             workScheduled.set(false);
-            if (!inbox.isEmpty() && isAccepting()) {
+            if (inbox.hasAcceptableSubmissions()) {
                 scheduleWork();
             }
         }
     }
 
-    private boolean isAccepting() {
-        return clock.getMonotonicNanos() - acceptUntilNanos < 0;
-    }
-
-    private void drainInbox() {
-        for (List<Waiter> waiters; isAccepting() && (waiters = inbox.poll()) != null; ) {
-            for (Waiter waiter : waiters) {
-                if (batching && waiter.isBackground()) {
-                    backgroundWaiters.add(waiter);
-                } else {
-                    addToBatch(waiter);
-                }
-            }
-        }
-        acceptBatch();
-    }
-
-    private void acceptBackgroundWaiters(long budgetNanos) {
-        clock.updateTime();
-        long deadlineNanos = clock.getMonotonicNanos() + budgetNanos;
-        while (!backgroundWaiters.isEmpty() && clock.getMonotonicNanos() - deadlineNanos < 0) {
-            addToBatch(backgroundWaiters.remove());
-        }
-        acceptBatch();
-    }
-
-    private void addToBatch(Waiter waiter) {
-        batch.add(waiter);
-        if (batch.size() == PREFETCH_BATCH_SIZE) {
-            acceptBatch();
-            clock.updateTime();
-        }
-    }
-
-    private void acceptBatch() {
-        backlogCount.addAndGet(-batch.size());
-        try {
-            scheduler.prefetchWaiters(batch);
-            batch.forEach(this::acceptWaiter);
-        } finally {
-            batch.clear();
-        }
+    private void acceptWaiters(List<Waiter> waiters) {
+        scheduler.prefetchWaiters(waiters);
+        waiters.forEach(this::acceptWaiter);
     }
 
     private void acceptWaiter(Waiter waiter) {
@@ -278,10 +216,7 @@ final class FetchLoop implements SchedulerHost {
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
         eventLoop.schedule(this::runTick, nextTickNanos - nowNanos, NANOSECONDS);
         scheduler.runTimers();
-        clock.updateTime();
-        acceptUntilNanos = clock.getMonotonicNanos() + ACCEPT_WINDOW_NANOS;
-        drainInbox();
-        acceptBackgroundWaiters((long) (periodNanos * (saturated ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE)));
+        inbox.runTick(batching, periodNanos, saturated);
         client.maintainConnections();
         client.sendRequests(true);
     }

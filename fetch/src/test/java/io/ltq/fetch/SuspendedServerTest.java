@@ -1,10 +1,10 @@
 package io.ltq.fetch;
 
-import io.ltq.api.Reason;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
@@ -43,7 +43,9 @@ class SuspendedServerTest extends LoopbackFixture {
             fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
             var results = startQuery(urls, null);
             resumption.complete(null);
-            assertThat(results).allSatisfy(result -> assertThat(result).succeedsWithin(RECOVERY_TIMEOUT).isInstanceOf(Fetched.class));
+            assertThat(results)
+                    .allSatisfy(result ->
+                            assertThat(result).succeedsWithin(RECOVERY_TIMEOUT).isInstanceOf(Fetched.class));
         } finally {
             resumption.complete(null);
         }

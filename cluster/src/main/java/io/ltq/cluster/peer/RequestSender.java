@@ -16,6 +16,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ final class RequestSender {
 
     /** Dates requests to within a tick, which saves a clock read per request. */
     private volatile long lastTickNanos;
+
+    /** While the owner stalls, the sessions with a request there. No result arrives then, so the set only grows. */
+    private volatile @Nullable Set<ClusterSession> stalledSessions;
 
     RequestSender(
             PeerConnection connection, TransportContext context, RequestRouter router, BodyDownloader bodyDownloader) {
@@ -156,9 +161,9 @@ final class RequestSender {
         lastTickNanos = context.time().getNanos();
         long stallNanos = connection.getStallNanos();
         if (stallNanos > 0) {
-            router.getSessions().stream()
-                    .filter(session -> session.streamRequests(this).findAny().isPresent())
-                    .forEach(session -> session.recordFaultDelay(stallNanos));
+            findStalledSessions().forEach(session -> session.recordFaultDelay(stallNanos));
+        } else {
+            stalledSessions = null;
         }
         window.listQueuedSessions()
                 .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
@@ -184,6 +189,19 @@ final class RequestSender {
             });
         }
         window.drainQueue().forEach(router::retryRequest);
+    }
+
+    /** Scans the request tables once per stall. The set is published first, so that no concurrent request is missed. */
+    private Set<ClusterSession> findStalledSessions() {
+        Set<ClusterSession> sessions = stalledSessions;
+        if (sessions == null) {
+            sessions = ConcurrentHashMap.newKeySet();
+            stalledSessions = sessions;
+            router.getSessions().stream()
+                    .filter(session -> session.streamRequests(this).findAny().isPresent())
+                    .forEach(sessions::add);
+        }
+        return sessions;
     }
 
     /** The result of a closed session is decoded too, since the codec has state. */
@@ -225,6 +243,10 @@ final class RequestSender {
     /** Must precede encoding, whose failure closes the connection and so retries only the requests that it holds. */
     private void holdRequests(List<OpenRequest> requests) {
         requests.forEach(request -> request.session.addRequest(request, this, lastTickNanos));
+        Set<ClusterSession> sessions = stalledSessions;
+        if (sessions != null) {
+            requests.forEach(request -> sessions.add(request.session));
+        }
         context.counters().addCount(PeerCounter.REQUESTS_SENT, requests.size());
     }
 

@@ -19,7 +19,7 @@ public final class ClientResources {
 
     public ClientResources(FetchConfig config) {
         this.config = config;
-        directOrigins = config.getDirectOriginSet();
+        directOrigins = config.directOrigins();
         tlsContexts = new TlsContexts(config.extraCaCertificates());
         availableBodyBytes = new AtomicLong(
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));

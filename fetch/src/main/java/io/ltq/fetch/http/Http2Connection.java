@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.netty.channel.ChannelFutureListener;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +8,7 @@ import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -51,6 +51,7 @@ final class Http2Connection extends Connection {
     private boolean draining;
     /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
     private boolean windowLimited;
+
     private boolean reportedAvailable = true;
     private boolean reportedIdle = true;
 
@@ -96,7 +97,8 @@ final class Http2Connection extends Connection {
         streams.remove(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
         draining |= !transfer.isConfirmed() || getSilenceNanos() >= MAX_SILENCE_NANOS;
-        writeControlFrame(Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
+        writeControlFrame(
+                Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);
         reportState();
     }

@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 
 /**

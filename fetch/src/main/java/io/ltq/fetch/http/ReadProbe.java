@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.netty.handler.ssl.SslHandler;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.pod.OriginRules;
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
 

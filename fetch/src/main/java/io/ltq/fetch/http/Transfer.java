@@ -48,6 +48,7 @@ final class Transfer implements Exchange.Handle {
     private boolean arrivalBounded;
     /** Whether {@link UnreadRequests} will bound the arrival. */
     private boolean awaitingEvidence;
+
     private boolean ended;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
@@ -86,7 +87,8 @@ final class Transfer implements Exchange.Handle {
     void boundArrivalAfterReset(long resetNanos, long evidenceNanos) {
         long latestNanos = Math.max(
                 evidenceNanos + SendAuthority.FORWARDING_BOUND_NANOS,
-                resetNanos + (isConfirmed() ? SendAuthority.FORWARDING_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS));
+                resetNanos
+                        + (isConfirmed() ? SendAuthority.FORWARDING_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS));
         boundArrival(latestNanos - connection.client.clock.getNanos());
     }
 

@@ -3,7 +3,6 @@ package io.ltq.fetch.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.ArrayDeque;
 

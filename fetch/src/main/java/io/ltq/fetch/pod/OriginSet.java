@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A configured list of origins, whose hosts may contain wildcards. Immutable. */
 public final class OriginSet {
+    private final List<String> origins;
     private final Set<String> exactOrigins = new HashSet<>();
     private final List<UrlPattern> wildcardOrigins = new ArrayList<>();
 
     public OriginSet(List<String> origins, String optionName) {
+        this.origins = List.copyOf(origins);
         for (String text : origins) {
             UrlPattern pattern = UrlPattern.parse(text, optionName);
             if (!pattern.getPath().isEmpty()) {
@@ -31,5 +34,15 @@ public final class OriginSet {
             }
         }
         return exactOrigins.contains(origin);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof OriginSet set && origins.equals(set.origins);
+    }
+
+    @Override
+    public int hashCode() {
+        return origins.hashCode();
     }
 }

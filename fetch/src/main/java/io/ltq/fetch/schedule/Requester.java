@@ -47,6 +47,11 @@ public final class Requester {
         return deadlineNanos;
     }
 
+    /** Returns the deadline's extension. The executor's figure includes this owner's fault delay, but arrives late. */
+    long getExtensionNanos(long nowNanos) {
+        return Math.max(deadlineNanos - context.deadlineNanos(), getFaultDelayNanos(nowNanos));
+    }
+
     /** Withdraws all requests. The schedulers drop them when they next look at them. */
     public void closeSession() {
         closed = true;

@@ -1,12 +1,12 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.fetch.RunningClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 

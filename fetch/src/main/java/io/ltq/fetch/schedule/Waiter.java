@@ -103,12 +103,14 @@ public final class Waiter {
     }
 
     /**
-     * Returns for how long after {@link #joinedAtNanos} it may wait: its time to the deadline over {@code divisor}, and the
-     * whole fault delay, which the pod did not cause.
+     * Returns for how long after {@link #joinedAtNanos} it may wait: its time to the deadline over {@code divisor}. The
+     * deadline's extension is not divided, because the pod did not cause it.
      */
     long getMaxWaitNanos(int divisor, long nowNanos) {
-        return Math.max(MIN_WAIT_NANOS, requester.getDeadlineNanos() - joinedAtNanos) / divisor
-                + requester.getFaultDelayNanos(nowNanos);
+        long regularNanos = requester.context.deadlineNanos() - joinedAtNanos;
+        long extensionNanos = requester.getExtensionNanos(nowNanos);
+        return Math.max(MIN_WAIT_NANOS, regularNanos) / divisor
+                + Math.max(0, extensionNanos + Math.min(0, regularNanos));
     }
 
     void setFaultDelayed(boolean delayed, long nowNanos) {

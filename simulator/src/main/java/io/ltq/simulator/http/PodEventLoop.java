@@ -69,7 +69,12 @@ final class PodEventLoop {
 
     void acceptRequest(PodConnection connection, int streamId, PodRequest request, long arrivalMicros) {
         Exchange exchange = createExchange(connection, streamId, request, arrivalMicros);
-        recorder.recordArrival(exchange.document, exchange.viewer, connection.channel.remoteAddress(), connection.isHttp2(), arrivalMicros);
+        recorder.recordArrival(
+                exchange.document,
+                exchange.viewer,
+                connection.channel.remoteAddress(),
+                connection.isHttp2(),
+                arrivalMicros);
         switch (exchange.health) {
             case STALLED -> finishExchange(exchange, RequestRecorder.NO_STATUS);
             case UNREACHABLE -> {

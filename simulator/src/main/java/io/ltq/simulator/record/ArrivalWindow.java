@@ -1,11 +1,11 @@
 package io.ltq.simulator.record;
 
-import java.util.function.IntFunction;
-import java.net.SocketAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The exact number of arrivals at each pod in the last 1,000 ms. All pods share one ring buffer, so memory is

@@ -1,11 +1,11 @@
 package io.ltq.simulator.record;
 
-import java.net.SocketAddress;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.record.SimulatorReport.Violation;
 import io.ltq.simulator.record.SimulatorReport.WatchedPod;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,8 +48,11 @@ public final class RequestRecorder {
         int windowCount = window.addArrival(pod, sender, arrivalMicros);
         maxWindowCount = Math.max(maxWindowCount, windowCount);
         if (windowCount > POD_REQUEST_LIMIT && ++violationCount <= MAX_STORED_VIOLATION_COUNT) {
-            violations.add(
-                    new Violation(pod, window.listArrivalMicros(pod), window.listSenders(pod), stalls.getRecentStallMillis(arrivalMicros)));
+            violations.add(new Violation(
+                    pod,
+                    window.listArrivalMicros(pod),
+                    window.listSenders(pod),
+                    stalls.getRecentStallMillis(arrivalMicros)));
         }
         if (watchedPods.contains(pod)) {
             countersByPod.computeIfAbsent(pod, key -> new PodCounters()).addRequest(user, windowCount);

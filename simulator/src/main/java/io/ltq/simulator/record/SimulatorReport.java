@@ -1,11 +1,11 @@
 package io.ltq.simulator.record;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the pods received since the simulator started or its records were reset.
@@ -34,7 +34,11 @@ public record SimulatorReport(
      * @param recentStallMillis the longest stall of the pod's event loop that ended within the two preceding
      *     seconds; an arrival can have been recorded that much too late
      */
-    public record Violation(int pod, List<Long> arrivalEpochMicros, @Nullable List<String> senders, long recentStallMillis) {}
+    public record Violation(
+            int pod,
+            List<Long> arrivalEpochMicros,
+            @Nullable List<String> senders,
+            long recentStallMillis) {}
 
     /** The figures of one pod. In {@code requestsByUser}, -1 stands for anonymous requests. */
     public record WatchedPod(long requestCount, int maxWindowCount, Map<Integer, Long> requestsByUser) {

@@ -1,11 +1,7 @@
 package io.ltq.system.faults;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.system.fixture.ClusterProcess;
-import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.harness.DelayRelay;
 import io.ltq.system.harness.FaultRun;

@@ -1,6 +1,5 @@
 package io.ltq.system.faults;
 
-import io.ltq.system.harness.PromiseAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
@@ -15,6 +14,7 @@ import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.WorldSettings;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Deployment;
+import io.ltq.system.harness.PromiseAssertions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,10 +1,10 @@
 package io.ltq.system.harness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.FaultLog;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +44,9 @@ public final class DelayRelay implements AutoCloseable {
         process.outputWriter(UTF_8)
                 .append(delay.toMillis() + " " + destinationAddress + "\n")
                 .flush();
-        FaultLog.recordEvent("packet delay of %d ms from %s to %s".formatted(delay.toMillis(), receiverDevice, destinationAddress.isEmpty() ? "all" : destinationAddress));
+        FaultLog.recordEvent("packet delay of %d ms from %s to %s"
+                .formatted(
+                        delay.toMillis(), receiverDevice, destinationAddress.isEmpty() ? "all" : destinationAddress));
     }
 
     @Override

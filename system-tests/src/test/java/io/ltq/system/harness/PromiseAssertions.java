@@ -1,10 +1,5 @@
 package io.ltq.system.harness;
 
-import java.util.stream.Collectors;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
-import java.time.Instant;
-import io.ltq.system.fixture.FaultLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
@@ -12,12 +7,16 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.QueryRecord;
-import io.ltq.bench.verify.RunVerifier;
 import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Deployment;
+import io.ltq.system.fixture.FaultLog;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 
 /** Checks the promises from what clients and pods saw, never from the engine's own counters. */
@@ -57,7 +56,9 @@ public final class PromiseAssertions {
     public static void assertPodLimitKept(SimulatorReport report) {
         assertThat(report.violationCount())
                 .withFailMessage(() -> report.violationCount() + " requests exceeded the pod limit"
-                        + report.violations().stream().map(PromiseAssertions::describeViolation).collect(Collectors.joining()))
+                        + report.violations().stream()
+                                .map(PromiseAssertions::describeViolation)
+                                .collect(Collectors.joining()))
                 .isZero();
     }
 
@@ -71,7 +72,8 @@ public final class PromiseAssertions {
                 .append(FaultLog.describeEvents(start, arrivals.get(arrivals.size() - 1)));
         for (int index = 0; index < arrivals.size(); index++) {
             description.append(FaultLog.formatLine(
-                    Duration.between(start, arrivals.get(index)), "request from " + violation.senders().get(index)));
+                    Duration.between(start, arrivals.get(index)),
+                    "request from " + violation.senders().get(index)));
         }
         return description.toString();
     }
@@ -81,7 +83,13 @@ public final class PromiseAssertions {
             assertThat(getEnd(record).status())
                     .as(
                             "query %s with the reasons %s, first for %s, after %s",
-                            record.manifest().id(), getEnd(record).reasons(), record.manifest().documents().stream().filter(entry -> entry.reason() != null).limit(3).toList(), record.attempts())
+                            record.manifest().id(),
+                            getEnd(record).reasons(),
+                            record.manifest().documents().stream()
+                                    .filter(entry -> entry.reason() != null)
+                                    .limit(3)
+                                    .toList(),
+                            record.attempts())
                     .isEqualTo(Completeness.COMPLETE);
         }
     }

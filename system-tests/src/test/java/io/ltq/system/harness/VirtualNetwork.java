@@ -1,6 +1,5 @@
 package io.ltq.system.harness;
 
-import io.ltq.system.fixture.FaultLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cli.cluster.ClusterDescription;
@@ -16,6 +15,7 @@ import io.ltq.simulator.world.WorldSettings;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Deployment;
+import io.ltq.system.fixture.FaultLog;
 import io.ltq.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
