@@ -145,7 +145,7 @@ final class ResultStream implements Revertible {
     private IntList takeSupportingDocuments(int[] row) {
         int support = context.getSupports().mergeSupports(unreportedSupport, row[SUPPORT_SLOT]);
         unreportedSupport = SupportGraph.EMPTY;
-        return context.getSupports().listDocuments(support);
+        return context.getSupports().listNewDocuments(support);
     }
 
     /** Counts {@code row} as emitted and returns its rank. */

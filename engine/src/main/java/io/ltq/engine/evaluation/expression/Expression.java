@@ -25,14 +25,17 @@ public final class Expression {
     private final Expr source;
     private final Expr executable;
     private final SlotSet slots;
+    private final @Nullable Equality equality;
 
     /**
      * Compiles {@code source}.
      *
+     * @param equality the operands of {@code source}, if a join may use it as a key
      * @throws LtqException if it calls an unsupported function
      */
-    public Expression(Expr source, ToIntFunction<Var> slotOfVariable) {
+    public Expression(Expr source, ToIntFunction<Var> slotOfVariable, @Nullable Equality equality) {
         this.source = source;
+        this.equality = equality;
         this.executable = compileTree(source, slotOfVariable);
         this.slots = SlotSet.of(
                 source.getVarsMentioned().stream().mapToInt(slotOfVariable).toArray());
@@ -41,6 +44,10 @@ public final class Expression {
     /** Returns the slots that this expression reads. */
     public SlotSet getSlots() {
         return slots;
+    }
+
+    public @Nullable Equality getEquality() {
+        return equality;
     }
 
     /** Returns whether this expression is known to have a value for every row that binds {@code boundSlots}. */

@@ -9,6 +9,7 @@ import io.ltq.engine.evaluation.plan.Schema;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A join of two inputs whose shared variables may be unbound: an inner join, OPTIONAL or MINUS. */
 public final class BinaryJoinNode extends PlanNode {
@@ -38,7 +39,21 @@ public final class BinaryJoinNode extends PlanNode {
     }
 
     public static PlanNode createOptional(PlanNode left, PlanNode right, List<Expression> conditions) {
-        return new BinaryJoinNode(Kind.OPTIONAL, left, right, conditions, SlotSet.EMPTY);
+        boolean hasKey =
+                left.getSchema().boundSlots().intersects(right.getSchema().boundSlots());
+        PlanNode equiJoin = hasKey ? null : createEquiJoin(Kind.OPTIONAL, left, right, conditions);
+        return equiJoin != null ? equiJoin : new BinaryJoinNode(Kind.OPTIONAL, left, right, conditions, SlotSet.EMPTY);
+    }
+
+    /** Creates a join that hashes by one of {@code conditions}, or returns null if none equates the two inputs. */
+    static @Nullable PlanNode createEquiJoin(Kind kind, PlanNode left, PlanNode right, List<Expression> conditions) {
+        for (Expression condition : conditions) {
+            HashKeyNode.KeyedInputs inputs = HashKeyNode.addKeys(left, right, condition);
+            if (inputs != null) {
+                return new BinaryJoinNode(kind, inputs.left(), inputs.right(), conditions, SlotSet.EMPTY);
+            }
+        }
+        return null;
     }
 
     /** Creates a MINUS, in which two compatible rows match only if both bind one of {@code overlapSlots}. */
@@ -54,7 +69,7 @@ public final class BinaryJoinNode extends PlanNode {
             return new BinaryJoinNode(kind, left.addFilter(condition), right, conditions, overlapSlots);
         }
         if (kind == Kind.JOIN && right.getSchema().determinesSlots(condition.getSlots(), left.getSchema())) {
-            return createJoin(left, right.addFilter(condition));
+            return new BinaryJoinNode(kind, left, right.addFilter(condition), conditions, overlapSlots);
         }
         return super.addFilter(condition);
     }

@@ -2,6 +2,7 @@ package io.ltq.engine.evaluation.join;
 
 import static io.ltq.engine.evaluation.state.SupportGraph.SUPPORT_SLOT;
 
+import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.plan.PipelinedOperator;
@@ -27,6 +28,11 @@ public record Correlation(int idSlot, SlotSet slots) {
     /** Returns a plan for the rows of {@code outer}, each with its id. It must be drained before a scan is read. */
     public PlanNode assignIds(PlanNode outer) {
         return new PlanNode(outer.getSchema().joinWith(Schema.ofBound(SlotSet.of(idSlot))), List.of(outer)) {
+            @Override
+            public PlanNode addFilter(Expression condition) {
+                return assignIds(outer.addFilter(condition));
+            }
+
             @Override
             public Operator createOperator(OperatorContext context) {
                 RowTable table = context.getCorrelationTable(idSlot, slots);

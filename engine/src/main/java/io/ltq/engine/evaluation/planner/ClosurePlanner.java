@@ -7,9 +7,9 @@ import io.ltq.engine.evaluation.join.ClosureNode.Repetition;
 import io.ltq.engine.evaluation.join.UnionNode;
 import io.ltq.engine.evaluation.modifier.ExtendNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
-import io.ltq.engine.evaluation.scan.PatternNode;
+import io.ltq.engine.evaluation.planner.PathStarts.Kind;
+import io.ltq.engine.evaluation.planner.PathStarts.Start;
 import io.ltq.engine.evaluation.scan.ValuesNode;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
@@ -26,26 +26,8 @@ import org.apache.jena.sparql.path.P_ZeroOrOne;
 import org.apache.jena.sparql.path.Path;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Plans one path with {@code ?}, {@code *} or {@code +}. A closure from every node is quadratic, so it starts, at either
- * end, from a constant or from the terms that another input of the same join binds, whenever there is one.
- */
+/** Plans one path with {@code ?}, {@code *} or {@code +}. */
 final class ClosurePlanner {
-    /** The sources of start nodes, from the most to the least selective. */
-    private enum StartKind {
-        CONSTANT,
-        OUTER_VALUES,
-        INLINE_VALUES,
-        SELECTIVE_PATTERN,
-        GRAPH_NODES,
-        /** The ends of another path, whose empty form can yield a constant that is in no triple. */
-        PATH_ENDS,
-        UNKNOWN
-    }
-
-    private record Start(
-            StartKind kind, Node node, @Nullable PlanNode plan) {}
-
     private final PlanningContext context;
     private final Scope scope;
     private final TriplePath pattern;
@@ -66,12 +48,12 @@ final class ClosurePlanner {
         }
     }
 
-    boolean hasKnownStart(List<PlanNode> joinInputs) {
-        return chooseStart(joinInputs).kind() != StartKind.UNKNOWN;
+    TriplePath getPattern() {
+        return pattern;
     }
 
-    PlanNode planClosure(List<PlanNode> joinInputs) {
-        Start start = chooseStart(joinInputs);
+    /** Plans the closure. {@code isRestrictedToGraph} says that the join rejects an end that is no node of the graph. */
+    PlanNode planClosure(Start start, boolean isRestrictedToGraph) {
         boolean isForward = start.node().equals(pattern.getSubject());
         Node end = isForward ? pattern.getObject() : pattern.getSubject();
         Var from = start.node() instanceof Var variable ? variable : context.createVariable();
@@ -79,7 +61,7 @@ final class ClosurePlanner {
         PlanNode closure = new ClosureNode(
                 repetition,
                 planEdges(isForward),
-                planStarts(start, from),
+                planStarts(start, from, isRestrictedToGraph),
                 new Endpoints(context.getSlot(from), context.getSlot(to)));
         return to.equals(end)
                 ? closure
@@ -87,49 +69,8 @@ final class ClosurePlanner {
                         context.compileExpression(new E_SameTerm(new ExprVar(to), ExprLib.nodeToExpr(end))));
     }
 
-    private Start chooseStart(List<PlanNode> joinInputs) {
-        Start forward = findStart(pattern.getSubject(), joinInputs);
-        Start backward = findStart(pattern.getObject(), joinInputs);
-        return backward.kind().compareTo(forward.kind()) < 0 ? backward : forward;
-    }
-
-    private Start findStart(Node node, List<PlanNode> joinInputs) {
-        if (!(node instanceof Var variable)) {
-            return new Start(StartKind.CONSTANT, node, null);
-        }
-        int slot = context.getSlot(variable);
-        PlanNode outerValues = scope.outerValues();
-        if (outerValues != null && outerValues.getSchema().boundSlots().contains(slot)) {
-            return new Start(StartKind.OUTER_VALUES, node, outerValues);
-        }
-        return joinInputs.stream()
-                .filter(input -> input.getSchema().boundSlots().contains(slot))
-                .map(input -> new Start(classifyInput(input, variable), node, input))
-                .min(Comparator.comparing(Start::kind))
-                .orElse(new Start(StartKind.UNKNOWN, node, null));
-    }
-
-    /** A source of start nodes is evaluated a second time, so it must be deterministic and should be cheap. */
-    private StartKind classifyInput(PlanNode input, Var variable) {
-        if (input instanceof PatternNode node) {
-            Triple triple = node.getPattern().triple();
-            if (!node.getPattern().graph().equals(scope.graph())
-                    || !(variable.equals(triple.getSubject()) || variable.equals(triple.getObject()))) {
-                return StartKind.UNKNOWN;
-            }
-            boolean hasConstantEnd =
-                    triple.getSubject().isConcrete() || triple.getObject().isConcrete();
-            return hasConstantEnd ? StartKind.SELECTIVE_PATTERN : StartKind.GRAPH_NODES;
-        }
-        if (input instanceof ClosureNode closure) {
-            // Within one sequence the empty path continues from any term, as it does in ARQ.
-            return closure.matchesEmptyPath() && variable.isNamedVar() ? StartKind.PATH_ENDS : StartKind.GRAPH_NODES;
-        }
-        return isInlineData(input) ? StartKind.INLINE_VALUES : StartKind.UNKNOWN;
-    }
-
-    private @Nullable PlanNode planStarts(Start start, Var from) {
-        if (start.kind() == StartKind.UNKNOWN) {
+    private @Nullable PlanNode planStarts(Start start, Var from, boolean isRestrictedToGraph) {
+        if (start.kind() == Kind.UNKNOWN) {
             return repetition == Repetition.ONE_OR_MORE ? null : planGraphNodes(from);
         }
         JoinBuilder starts = new JoinBuilder(context, Scope.ofGraph(scope.graph()));
@@ -137,8 +78,8 @@ final class ClosurePlanner {
                 start.plan() == null
                         ? ValuesNode.ofColumn(context.getSlot(from), List.of(start.node()))
                         : start.plan());
-        boolean mayBeOutsideGraph = start.kind() == StartKind.INLINE_VALUES || start.kind() == StartKind.PATH_ENDS;
-        if (mayBeOutsideGraph && repetition != Repetition.ONE_OR_MORE) {
+        boolean startsAtConstants = start.kind() == Kind.CONSTANT || start.kind() == Kind.OUTER_VALUES;
+        if (!startsAtConstants && !isRestrictedToGraph && repetition != Repetition.ONE_OR_MORE) {
             // Between two variables, the empty path matches only the nodes of the graph.
             starts.addInput(planGraphNodes(from));
         }

@@ -1,15 +1,15 @@
 package io.ltq.engine.evaluation.planner;
 
 import io.ltq.engine.evaluation.join.BinaryJoinNode;
+import io.ltq.engine.evaluation.join.JoinGraph;
 import io.ltq.engine.evaluation.join.MultiwayJoinNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.scan.DocumentsNode;
-import io.ltq.engine.evaluation.scan.ValuesNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.apache.jena.sparql.core.TriplePath;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the operands of one inner join, and chooses the join operators for them. */
 final class JoinBuilder {
@@ -18,8 +18,13 @@ final class JoinBuilder {
     private final PathPlanner paths;
 
     JoinBuilder(PlanningContext context, Scope scope) {
+        this(context, scope, null);
+    }
+
+    /** Creates a builder whose join may omit the rows that are compatible with no row of {@code requiredValues}. */
+    JoinBuilder(PlanningContext context, Scope scope, @Nullable PlanNode requiredValues) {
         this.scope = scope;
-        this.paths = new PathPlanner(context, scope, inputs);
+        this.paths = new PathPlanner(context, scope, inputs, requiredValues);
     }
 
     JoinBuilder addInput(PlanNode input) {
@@ -63,37 +68,14 @@ final class JoinBuilder {
             (isFullyBound ? fullyBound : operands).add(plan);
         }
         if (operands.isEmpty()) {
-            return createMultiwayJoin(fullyBound);
+            return MultiwayJoinNode.createJoin(fullyBound);
         }
         // One n-way join per connected component, lest those that only the other operands connect form a product.
-        while (!fullyBound.isEmpty()) {
-            operands.add(createMultiwayJoin(removeComponent(fullyBound)));
-        }
-        List<PlanNode> ordered = new ArrayList<>();
-        while (!operands.isEmpty()) {
-            ordered.addAll(removeComponent(operands));
-        }
-        return ordered.stream().reduce(BinaryJoinNode::createJoin).orElseThrow();
-    }
-
-    private static PlanNode createMultiwayJoin(List<PlanNode> plans) {
-        return switch (plans.size()) {
-            case 0 -> ValuesNode.UNIT;
-            case 1 -> plans.get(0);
-            default -> new MultiwayJoinNode(plans, List.of());
-        };
-    }
-
-    /** Removes the first plan and all that are connected to it, and returns them, each after one it shares a slot with. */
-    private static List<PlanNode> removeComponent(List<PlanNode> plans) {
-        List<PlanNode> component = new ArrayList<>(List.of(plans.remove(0)));
-        for (int index = 0; index < component.size(); index++) {
-            SlotSet slots = component.get(index).getSlots();
-            Predicate<PlanNode> isAdjacent = plan -> plan.getSlots().intersects(slots);
-            plans.stream().filter(isAdjacent).forEach(component::add);
-            plans.removeIf(isAdjacent);
-        }
-        return component;
+        JoinGraph.listComponents(fullyBound).forEach(component -> operands.add(MultiwayJoinNode.createJoin(component)));
+        return JoinGraph.listComponents(operands).stream()
+                .flatMap(List::stream)
+                .reduce(BinaryJoinNode::createJoin)
+                .orElseThrow();
     }
 
     private static SlotSet findSharedSlots(List<PlanNode> plans) {

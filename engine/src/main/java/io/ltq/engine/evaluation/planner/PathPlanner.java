@@ -1,9 +1,16 @@
 package io.ltq.engine.evaluation.planner;
 
+import io.ltq.engine.evaluation.join.Correlation;
 import io.ltq.engine.evaluation.join.UnionNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.planner.PathStarts.Kind;
+import io.ltq.engine.evaluation.planner.PathStarts.Start;
+import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
@@ -18,19 +25,22 @@ import org.apache.jena.sparql.path.P_Link;
 import org.apache.jena.sparql.path.P_NegPropSet;
 import org.apache.jena.sparql.path.P_Seq;
 import org.apache.jena.sparql.path.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the property paths of one join into triple patterns, unions and closures. */
 final class PathPlanner {
     private final PlanningContext context;
     private final Scope scope;
     private final List<PlanNode> joinInputs;
+    private final PathStarts starts;
     private final List<ClosurePlanner> closures = new ArrayList<>();
 
     /** Creates a planner that adds its plans to {@code joinInputs}. */
-    PathPlanner(PlanningContext context, Scope scope, List<PlanNode> joinInputs) {
+    PathPlanner(PlanningContext context, Scope scope, List<PlanNode> joinInputs, @Nullable PlanNode requiredValues) {
         this.context = context;
         this.scope = scope;
         this.joinInputs = joinInputs;
+        this.starts = new PathStarts(context, scope, joinInputs, requiredValues);
     }
 
     /** Adds {@code pattern}, a part of the query's path {@code source}; its closures wait for {@link #addClosures}. */
@@ -61,13 +71,34 @@ final class PathPlanner {
     /** Adds the closures. They come last, because the other inputs of the join can tell them where to start. */
     void addClosures() {
         while (!closures.isEmpty()) {
-            ClosurePlanner next = closures.stream()
-                    .filter(closure -> closure.hasKnownStart(joinInputs))
-                    .findFirst()
-                    .orElse(closures.get(0));
+            ClosurePlanner next = Collections.min(
+                    closures,
+                    Comparator.comparing(
+                            closure -> starts.chooseStart(closure.getPattern()).kind()));
             closures.remove(next);
-            joinInputs.add(next.planClosure(joinInputs));
+            addClosure(next);
         }
+    }
+
+    private void addClosure(ClosurePlanner closure) {
+        TriplePath pattern = closure.getPattern();
+        Start start = starts.chooseStart(pattern);
+        boolean isRestrictedToGraph =
+                starts.isRestrictedToGraph(pattern.getSubject()) || starts.isRestrictedToGraph(pattern.getObject());
+        if (start.kind() != Kind.COMPLEX_INPUT) {
+            joinInputs.add(closure.planClosure(start, isRestrictedToGraph));
+            return;
+        }
+        // The input passes its values to the closure. They share a join, so that the closure cannot finish first.
+        PlanNode input = Objects.requireNonNull(start.plan());
+        SlotSet keySlots = SlotSet.of(context.getSlot((Var) start.node()))
+                .union(scope.graph().getSlots().intersection(input.getSchema().boundSlots()));
+        Correlation correlation = new Correlation(context.createSlot(), keySlots);
+        Start values = new Start(start.kind(), start.node(), correlation.scanCombinations(input.getSchema()));
+        joinInputs.set(
+                joinInputs.indexOf(input),
+                JoinBuilder.joinPlans(
+                        List.of(correlation.assignIds(input), closure.planClosure(values, isRestrictedToGraph))));
     }
 
     private PlanNode planBranch(TriplePath branch, TriplePath source) {

@@ -3,13 +3,8 @@ package io.ltq.engine.evaluation.planner;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.dataset.GraphScope;
-import io.ltq.engine.evaluation.expression.Expression;
-import io.ltq.engine.evaluation.expression.ExpressionTrees;
 import io.ltq.engine.evaluation.join.BinaryJoinNode;
-import io.ltq.engine.evaluation.join.Correlation;
 import io.ltq.engine.evaluation.join.UnionNode;
-import io.ltq.engine.evaluation.modifier.ProjectNode;
-import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.scan.DocumentsNode;
 import io.ltq.engine.evaluation.scan.ValuesNode;
@@ -38,8 +33,7 @@ import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.op.OpUnion;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprList;
+import org.jspecify.annotations.Nullable;
 
 /** Plans graph patterns. Every row of a returned plan binds the partition slots of its {@link Scope}. */
 final class PatternPlanner {
@@ -54,6 +48,11 @@ final class PatternPlanner {
     }
 
     PlanNode planPattern(Op op, Scope scope) {
+        return planPattern(op, scope, null);
+    }
+
+    /** Returns a plan that may omit the rows that are compatible with no row of {@code requiredValues}. */
+    PlanNode planPattern(Op op, Scope scope, @Nullable PlanNode requiredValues) {
         if (op instanceof OpFilter filter) {
             return startPipeline(filter.getSubOp(), scope)
                     .addFilters(filter.getExprs().getList())
@@ -65,10 +64,12 @@ final class PatternPlanner {
             return pipeline.getPlan();
         }
         if (op instanceof OpUnion union) {
-            return new UnionNode(planPattern(union.getLeft(), scope), planPattern(union.getRight(), scope));
+            return new UnionNode(
+                    planPattern(union.getLeft(), scope, requiredValues),
+                    planPattern(union.getRight(), scope, requiredValues));
         }
         if (op instanceof OpLeftJoin optional) {
-            return planOptional(optional, scope);
+            return new OptionalPlanner(this, scope).planOptional(optional, requiredValues);
         }
         if (op instanceof OpMinus minus) {
             return planMinus(minus, scope);
@@ -77,7 +78,7 @@ final class PatternPlanner {
             return new GroupPlanner(startPipeline(group.getSubOp(), scope.withVisibleOrder()), context)
                     .planGroup(group, scope);
         }
-        JoinBuilder join = new JoinBuilder(context, scope);
+        JoinBuilder join = new JoinBuilder(context, scope, requiredValues);
         if (!addJoinOperands(op, scope, join)) {
             throw new LtqException(
                     ErrorCode.UNSUPPORTED_QUERY,
@@ -152,54 +153,6 @@ final class PatternPlanner {
                         .map(variable -> Objects.requireNonNullElse(binding.get(variable), Node.ANY))
                         .toList()));
         join.addInput(new ValuesNode(context.listSlots(variables), rows));
-    }
-
-    private PlanNode planOptional(OpLeftJoin op, Scope scope) {
-        PlanNode left = planPattern(op.getLeft(), scope);
-        PipelineBuilder right = startPipeline(op.getRight(), scope);
-        List<Expr> rightConditions = new ArrayList<>();
-        List<Expr> joinConditions = new ArrayList<>();
-        for (Expr condition : op.getExprs() == null ? new ExprList() : ExprList.splitConjunction(op.getExprs())) {
-            SlotSet readSlots = context.getSlots(MentionedVariables.findInExpressions(List.of(condition)));
-            boolean needsOnlyRight = !ExpressionTrees.isNondeterministic(condition)
-                    && right.getPlan().getSchema().determinesSlots(readSlots, left.getSchema());
-            (needsOnlyRight ? rightConditions : joinConditions).add(condition);
-        }
-        PlanNode filteredRight = right.addFilters(rightConditions).getPlan();
-        if (joinConditions.stream().allMatch(ExpressionTrees::isPure)) {
-            return planReducedOptional(
-                    left,
-                    filteredRight,
-                    joinConditions.stream().map(context::compileExpression).toList());
-        }
-        return planCorrelatedOptional(left, filteredRight, joinConditions, scope);
-    }
-
-    /** Plans an OPTIONAL whose right side joins only the rows that share a variable's value with some left row. */
-    private PlanNode planReducedOptional(PlanNode left, PlanNode right, List<Expression> conditions) {
-        int[] keySlots =
-                left.getSchema().boundSlots().intersection(right.getSlots()).toArray();
-        if (keySlots.length > 0 && left.getSchema().emission() == Emission.STREAMING) {
-            Correlation correlation = new Correlation(context.createSlot(), SlotSet.of(keySlots[0]));
-            PlanNode reduced = right.addSemiJoin(
-                    new ProjectNode(correlation.scanCombinations(left.getSchema()), correlation.slots()));
-            if (!reduced.equals(right)) {
-                return BinaryJoinNode.createOptional(correlation.assignIds(left), reduced, conditions);
-            }
-        }
-        return BinaryJoinNode.createOptional(left, right, conditions);
-    }
-
-    /** Plans conditions that a join cannot decide pair by pair as filters of a right side that sees the left's values. */
-    private PlanNode planCorrelatedOptional(PlanNode left, PlanNode right, List<Expr> conditions, Scope scope) {
-        SlotSet readSlots = context.getSlots(MentionedVariables.findInExpressions(conditions))
-                .union(right.getSlots());
-        Correlation correlation =
-                new Correlation(context.createSlot(), left.getSlots().intersection(readSlots));
-        PlanNode pairs = JoinBuilder.joinPlans(List.of(correlation.scanCombinations(left.getSchema()), right));
-        PlanNode matches =
-                new PipelineBuilder(this, scope, pairs).addFilters(conditions).getPlan();
-        return BinaryJoinNode.createOptional(correlation.assignIds(left), matches, List.of());
     }
 
     private PlanNode planMinus(OpMinus op, Scope scope) {

@@ -50,7 +50,7 @@ final class PipelineBuilder {
         List<Expr> impureConditions = new ArrayList<>();
         for (Expr condition : ExprList.splitConjunction(new ExprList(conditions))) {
             if (ExpressionTrees.isPure(condition)) {
-                plan = plan.addFilter(context.compileExpression(condition));
+                plan = plan.addFilter(context.compileCondition(condition));
             } else {
                 impureConditions.add(condition);
             }

@@ -4,6 +4,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.dataset.GraphScope;
 import io.ltq.engine.evaluation.dataset.TriplePattern;
+import io.ltq.engine.evaluation.expression.Equality;
 import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.scan.PatternNode;
@@ -19,6 +20,8 @@ import org.apache.jena.shared.PrefixMapping;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_SameTerm;
 import org.apache.jena.sparql.expr.Expr;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +84,19 @@ final class PlanningContext {
     }
 
     Expression compileExpression(Expr expression) {
-        return new Expression(expression, this::getSlot);
+        return new Expression(expression, this::getSlot, null);
+    }
+
+    /** Compiles a deterministic filter, with its {@link Equality} if it equates two terms that depend on variables. */
+    Expression compileCondition(Expr condition) {
+        if (condition instanceof E_Equals || condition instanceof E_SameTerm) {
+            Expression first = compileExpression(condition.getFunction().getArg(1));
+            Expression second = compileExpression(condition.getFunction().getArg(2));
+            if (!first.getSlots().isEmpty() && !second.getSlots().isEmpty()) {
+                return new Expression(condition, this::getSlot, new Equality(first, second, createSlot()));
+            }
+        }
+        return compileExpression(condition);
     }
 
     PatternNode createPattern(Triple triple, GraphScope graph, @Nullable TriplePath source) {

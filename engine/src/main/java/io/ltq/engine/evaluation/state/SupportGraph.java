@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 
 /**
  * Represents the set of documents from which a row was derived, its <em>support</em>, as one integer: 0 is the empty
@@ -16,7 +17,11 @@ public final class SupportGraph {
 
     public static final int EMPTY = 0;
 
+    /** Expanding a smaller support again is cheaper than recording that it was listed. */
+    private static final int MIN_RECORDED_DOCUMENT_COUNT = 64;
+
     private final StateRegistry registry;
+    private final BitSet listedUnions = new BitSet(0);
     private int[] operands = {};
     private int operandCount;
 
@@ -43,19 +48,25 @@ public final class SupportGraph {
         return ~start;
     }
 
-    /** Returns the indexes of the documents in {@code support}, possibly with repetitions. */
-    public IntList listDocuments(int support) {
+    /**
+     * Returns the indexes of the documents in {@code support}. It may omit those that an earlier call returned, since
+     * the rows of a path would otherwise take quadratic time in its length.
+     */
+    public IntList listNewDocuments(int support) {
         IntList documents = new IntArrayList();
-        IntSet visitedUnions = new IntOpenHashSet();
+        IntSet visited = new IntOpenHashSet();
         IntArrayList pending = IntArrayList.of(support);
         while (!pending.isEmpty()) {
             int next = pending.popInt();
-            if (next > 0) {
+            if (next > 0 && visited.add(next)) {
                 documents.add(next - 1);
-            } else if (next < 0 && visitedUnions.add(next)) {
+            } else if (next < 0 && !listedUnions.get(~next) && visited.add(next)) {
                 pending.add(operands[~next]);
                 pending.add(operands[~next + 1]);
             }
+        }
+        if (documents.size() >= MIN_RECORDED_DOCUMENT_COUNT) {
+            visited.intStream().filter(member -> member < 0).forEach(union -> listedUnions.set(~union));
         }
         return documents;
     }

@@ -1,0 +1,101 @@
+package io.ltq.engine.evaluation;
+
+import static io.ltq.engine.evaluation.EvaluationDriver.parseTurtle;
+import static io.ltq.engine.evaluation.EvaluationDriver.startQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.graph.Triple;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Counts the steps of queries whose naive plan is quadratic, and checks that the better plan has the same answer. */
+class ComplexityTest {
+    private static final String URL = "http://example.org/d";
+    private static final int NODE_COUNT = 1_000;
+    private static final int MAX_STEPS_PER_NODE = 100;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            :n0 :next ?a OPTIONAL { ?a :next+ ?b }; 999
+            :n0 :next ?a OPTIONAL { ?a :next/:next* ?b . ?b a :Node }; 998
+            :n0 :next ?a OPTIONAL { ?a :id ?i } ?a :next* ?b; 1000
+            :n0 (:next|:other)/:next+ ?b . ?b :id ?i; 998
+            :n0 :next/:next/:next+ ?b; 998
+            :n0 :next? ?a . ?a :next+ ?b . ?b :id ?i; 1997
+            { SELECT ?a { ?a :id ?i } ORDER BY ?i LIMIT 1 } ?a :next+ ?b; 1000
+            ?a :id ?i . ?b :id ?j FILTER(?i + 1 = ?j); 999
+            ?a :next ?x . ?b :id ?j FILTER(sameTerm(?b, ?x)); 999
+            ?a :id ?i . ?b :id ?j . ?c :id ?k FILTER(?i = ?j && ?k = ?j); 1000
+            ?a :id ?i . ?b :id ?j FILTER(?i / 0 = ?j / 0); 0
+            ?a :next ?x OPTIONAL { ?b :id ?j FILTER(STR(?x) = STR(?b)) }; 1000
+            ?a :id ?i FILTER NOT EXISTS { ?b :id ?j FILTER(?j = ?i * 2) }; 500
+            """)
+    void takesLinearNumberOfSteps(String pattern, int expectedRowCount) {
+        EvaluationDriver driver = startQuery("SELECT * { " + pattern + " }");
+        driver.addDocument(
+                URL,
+                parseTurtle(IntStream.range(0, NODE_COUNT)
+                        .mapToObj(ComplexityTest::formatNode)
+                        .collect(Collectors.joining())));
+        driver.getEvaluator().closeInput();
+
+        int sliceCount = 1;
+        while (driver.getEvaluator().runSlice(NODE_COUNT)) {
+            sliceCount++;
+        }
+
+        assertThat(sliceCount).isLessThan(MAX_STEPS_PER_NODE);
+        assertThat(driver.getRows().size()).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void reportsEachDocumentOfLongPathInTimeAndNotWithEveryRow() {
+        EvaluationDriver driver = startQuery("SELECT ?b { :n0 :next+ ?b }");
+        IntStream.range(0, NODE_COUNT).forEach(index -> driver.readDocument(formatNode(index)));
+
+        Set<String> reportedUrls = new HashSet<>();
+        for (int offset = 0; offset < NODE_COUNT; offset++) {
+            Set<String> urls = driver.getLog().get(offset).supportingUrls();
+            reportedUrls.addAll(urls);
+            assertThat(urls).hasSizeLessThan(MAX_STEPS_PER_NODE).contains(URL + offset);
+            assertThat(reportedUrls).hasSize(offset + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ":a :p ?x . :a :p ?y FILTER(?x = ?y)",
+                ":a :p ?x . :a :p ?y FILTER(sameTerm(?x, ?y))",
+                ":a :p ?x OPTIONAL { :a :p ?y FILTER(?y = -?x) }"
+            })
+    void hashesEqualValuesAlike(String pattern) {
+        // The two long decimals are the same double, but round to different floats.
+        Map<String, List<Triple>> documents = Map.of(URL, parseTurtle("""
+                :a :p 1, 01, 1.0, 1e0, '1'^^xsd:float, '1'^^xsd:byte, -1, 0, 0e0, -0e0, 0.1, 1e-1, '0.1'^^xsd:float,
+                    'NaN'^^xsd:double, 'NaN'^^xsd:float, 'INF'^^xsd:float, 'INF'^^xsd:double, 'x'^^xsd:integer,
+                    1.00000005960464477539062499, 1.00000005960464477539062501, 1.000000059604644775390625e0,
+                    '1.0000001'^^xsd:float, 'x', 'x'^^xsd:token, 'x'@en, 'x'@de, 'x'^^:type, :x, true, '1'^^xsd:boolean,
+                    '2027-01-01T01:00:00+01:00'^^xsd:dateTime, '2027-01-01T00:00:00Z'^^xsd:dateTime .
+                """));
+        String query = "SELECT ?x ?y { " + pattern + " }";
+        EvaluationDriver driver = startQuery(query);
+        documents.forEach(driver::addDocument);
+
+        assertThat(driver.finishQuery().getRows())
+                .containsExactlyInAnyOrderElementsOf(
+                        new ArqOracle(EvaluationDriver.PREFIXES + query).computeRows(documents, documents.keySet()));
+    }
+
+    private static String formatNode(int index) {
+        return ":n%d a :Node ; :id %d ; :next :n%d . ".formatted(index, index, index + 1);
+    }
+}
