@@ -2,6 +2,7 @@ package io.ltq.engine.rdf;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf;
 
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Parses bodies into the term ids of one dictionary. Reused for all of a query's documents, on the query's thread. */

@@ -2,6 +2,7 @@ package io.ltq.engine.rdf;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**

@@ -1,32 +1,22 @@
 package io.ltq.engine.rdf;
 
-import com.apicatalog.jsonld.JsonLdError;
-import com.apicatalog.jsonld.JsonLdErrorCode;
-import com.apicatalog.jsonld.JsonLdOptions;
-import com.apicatalog.jsonld.document.Document;
-import com.apicatalog.jsonld.document.JsonDocument;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.net.URI;
-import java.time.Duration;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdReader;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.riot.RDFLanguages;
 import org.apache.jena.riot.RDFParser;
-import org.apache.jena.riot.lang.LangJSONLD11;
 import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.apache.jena.riot.system.StreamRDFBase;
 import org.apache.jena.sparql.core.Quad;
 import org.jspecify.annotations.Nullable;
 
-/** Parses one N-Quads, TriG, JSON-LD or RDF/XML body with Jena, which is given no way to fetch anything. */
+/** Parses one N-Quads, TriG, JSON-LD or RDF/XML body into Jena triples, and fetches nothing. */
 final class JenaParser extends StreamRDFBase {
-    /** Scoped contexts can make JSON-LD expansion take far longer than the size of the body suggests. */
-    private static final Duration JSON_LD_TIMEOUT = Duration.ofSeconds(10);
-
     static {
         BoundedTypeMapper.installGlobally();
     }
@@ -46,23 +36,10 @@ final class JenaParser extends StreamRDFBase {
     }
 
     void parseBody(String url, byte[] body) {
-        JsonLdOptions options = new JsonLdOptions((contextUrl, loaderOptions) -> loadContext(contextUrl));
-        options.setTimeout(JSON_LD_TIMEOUT);
-        boolean isJsonLd = syntax == RdfSyntax.JSON_LD;
         try {
-            byte[] input = isJsonLd ? PercentEscaping.escapeJson(body) : body;
-            RDFParser parser = RDFParser.source(
-                            BOMInputStream.builder().setByteArray(input).get())
-                    .forceLang(RDFLanguages.contentTypeToLang(syntax.getMediaType()))
-                    .base(isJsonLd ? PercentEscaping.escapeText(url) : url)
-                    .checking(false)
-                    // Otherwise Jena accepts a last statement that is cut off before its dot.
-                    .strict(syntax == RdfSyntax.TRIG)
-                    .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
-                    .set(LangJSONLD11.JSONLD_OPTIONS, options)
-                    .build();
-            BoundedTypeMapper.runWithoutRegistration(() -> parser.parse(this));
-        } catch (IOException | RuntimeException e) {
+            BoundedTypeMapper.runWithoutRegistration(
+                    syntax == RdfSyntax.JSON_LD ? () -> parseJsonLd(url, body) : () -> parseWithRiot(url, body));
+        } catch (RuntimeException e) {
             throw new ParseAbortedException(
                     abortResult != null ? abortResult : new ParseResult.Malformed(String.valueOf(e.getMessage())));
         } catch (StackOverflowError e) {
@@ -99,7 +76,7 @@ final class JenaParser extends StreamRDFBase {
                 ? blankNodeEncodings.computeIfAbsent(node, unused -> encodeNextBlankNode())
                 : TermEncoding.encodeNode(node);
         collector.countExpandedBytes(encoded.length);
-        return syntax == RdfSyntax.JSON_LD && !node.isBlank() ? PercentEscaping.unescapeTerm(encoded) : encoded;
+        return encoded;
     }
 
     private byte[] encodeNextBlankNode() {
@@ -108,21 +85,25 @@ final class JenaParser extends StreamRDFBase {
         return buffer.removeFrom(0);
     }
 
-    private Document loadContext(URI contextUrl) throws JsonLdError {
-        String url = PercentEscaping.unescapeText(contextUrl.toString()).split("#", 2)[0];
-        byte[] body = contexts.findBody(url);
-        if (body == null) {
-            if ("http".equalsIgnoreCase(contextUrl.getScheme()) || "https".equalsIgnoreCase(contextUrl.getScheme())) {
-                abortResult = new ParseResult.NeedsContext(url);
-            }
-            throw new JsonLdError(JsonLdErrorCode.LOADING_REMOTE_CONTEXT_FAILED, "cannot load the context " + url);
-        }
+    private void parseJsonLd(String url, byte[] body) {
+        JsonLdReader reader = new JsonLdReader(contexts);
         try {
-            Document context = JsonDocument.of(new ByteArrayInputStream(PercentEscaping.escapeJson(body)));
-            context.setDocumentUrl(contextUrl);
-            return context;
-        } catch (IOException e) {
-            throw new JsonLdError(JsonLdErrorCode.LOADING_REMOTE_CONTEXT_FAILED, e);
+            reader.readTriples(url, body, this::triple);
+        } finally {
+            if (reader.getMissingContextUrl() != null) {
+                abortResult = new ParseResult.NeedsContext(reader.getMissingContextUrl());
+            }
         }
+    }
+
+    private void parseWithRiot(String url, byte[] body) {
+        RDFParser.source(Uncheck.get(BOMInputStream.builder().setByteArray(body)))
+                .forceLang(RDFLanguages.contentTypeToLang(syntax.getMediaType()))
+                .base(url)
+                .checking(false)
+                // Otherwise Jena accepts a last statement that is cut off before its dot.
+                .strict(syntax == RdfSyntax.TRIG)
+                .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
+                .parse(this);
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.engine.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

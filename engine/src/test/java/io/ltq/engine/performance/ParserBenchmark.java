@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import io.ltq.engine.rdf.DocumentParser;
-import io.ltq.engine.rdf.JsonLdContexts;
 import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.simulator.content.OriginLayout;
 import io.ltq.simulator.content.Response;
 import io.ltq.simulator.world.World;

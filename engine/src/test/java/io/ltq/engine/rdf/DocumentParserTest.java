@@ -3,6 +3,7 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -105,7 +106,7 @@ class DocumentParserTest {
         Map<String, byte[]> contexts = Map.of(
                 "https://pod.example/context",
                 "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}".getBytes(UTF_8));
-        ParsedGraph.parseSource(source, contexts::get).assertIsomorphicTo(EXPECTED, "with context");
+        ParsedGraph.parseSource(source, new JsonLdContexts(contexts::get)).assertIsomorphicTo(EXPECTED, "with context");
     }
 
     @Test
@@ -121,7 +122,9 @@ class DocumentParserTest {
                 "BASE <" + url + "> <#it> <urn:$1%20link> <a%2Fb$1#%41> ; <urn:%41> '$1 or 5% of $$0 🧪', 12 .",
                 Lang.TURTLE);
 
-        ParsedGraph.parseSource(new SourceDocument(url, "application/ld+json", json.getBytes(UTF_8)), contexts::get)
+        ParsedGraph.parseSource(
+                        new SourceDocument(url, "application/ld+json", json.getBytes(UTF_8)),
+                        new JsonLdContexts(contexts::get))
                 .assertIsomorphicTo(expected, json);
     }
 

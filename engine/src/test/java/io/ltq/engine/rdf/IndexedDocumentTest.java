@@ -3,6 +3,7 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

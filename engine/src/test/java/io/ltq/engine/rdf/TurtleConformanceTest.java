@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.TestArchive;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

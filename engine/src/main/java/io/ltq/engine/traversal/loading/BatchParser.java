@@ -1,9 +1,9 @@
 package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.rdf.DocumentParser;
-import io.ltq.engine.rdf.JsonLdContexts;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.SourceDocument;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.ltq.engine.traversal.loading;
 
-import io.ltq.engine.rdf.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -12,15 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches remote JSON-LD contexts through the query's session, each once, so that they pass the same address guard and
  * pod limit as documents. They are not part of the manifest. Their request ids are negative.
  *
- * <p>Confined to the query's thread, except for {@link #findBody}. A body never changes once it is present.
+ * <p>Confined to the query's thread, except for its {@link JsonLdContexts}. A body never changes once it is present.
  */
-final class ContextLoader implements JsonLdContexts {
+final class ContextLoader {
     /** Context requests are outside {@code maxDocuments}, so they have a limit of their own. */
     private static final int MAX_CONTEXTS_PER_QUERY = 10_000;
 
@@ -30,15 +29,15 @@ final class ContextLoader implements JsonLdContexts {
     private final List<ContextRequest> requests = new ArrayList<>();
     private final Map<String, CompletableFuture<Boolean>> resultsByUrl = new HashMap<>();
     private final Map<String, byte[]> bodiesByUrl = new ConcurrentHashMap<>();
+    private final JsonLdContexts contexts = new JsonLdContexts(bodiesByUrl::get);
     private long retainedBytes;
 
     ContextLoader(FetchSession session) {
         this.session = session;
     }
 
-    @Override
-    public byte @Nullable [] findBody(String url) {
-        return bodiesByUrl.get(url);
+    JsonLdContexts getContexts() {
+        return contexts;
     }
 
     /** Returns a future that completes, on the query's thread, with whether the context could be loaded. */
@@ -74,7 +73,7 @@ final class ContextLoader implements JsonLdContexts {
     }
 
     long getRetainedBytes() {
-        return retainedBytes;
+        return retainedBytes + contexts.getRetainedBytes();
     }
 
     private void sendRequest(ContextRequest request, String url) {

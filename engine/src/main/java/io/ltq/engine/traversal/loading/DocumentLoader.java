@@ -232,8 +232,8 @@ public final class DocumentLoader {
     private void indexDocument(IndexRequest request, int contextCount) {
         String cacheScope = request.outcome().access() == Access.CREDENTIALED ? user : null;
         releaseIndex(request.documentIndex());
-        SharedIndex sharedIndex =
-                indexCache.acquireIndex(request.source(), request.outcome().copySha256(), cacheScope, contexts);
+        SharedIndex sharedIndex = indexCache.acquireIndex(
+                request.source(), request.outcome().copySha256(), cacheScope, contexts.getContexts());
         heldIndexes.put(request.documentIndex(), sharedIndex);
         CompletableFuture<IndexedDocument> index = sharedIndex.getFuture();
         // An exception is the engine's, not the pod's: join() rethrows it on the query's thread and fails the query.

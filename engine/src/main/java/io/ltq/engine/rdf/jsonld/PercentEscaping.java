@@ -1,6 +1,4 @@
-package io.ltq.engine.rdf;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+package io.ltq.engine.rdf.jsonld;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -25,6 +23,8 @@ final class PercentEscaping {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .build();
 
+    private static final int MAX_SCALE = 1_000;
+
     private PercentEscaping() {}
 
     static String escapeText(String text) {
@@ -33,11 +33,6 @@ final class PercentEscaping {
 
     static String unescapeText(String text) {
         return text.replace("$1", "%").replace("$0", "$");
-    }
-
-    /** Unescapes an IRI or a literal in its {@link TermEncoding}. */
-    static byte[] unescapeTerm(byte[] term) {
-        return unescapeText(new String(term, ISO_8859_1)).getBytes(ISO_8859_1);
     }
 
     /**
@@ -53,7 +48,7 @@ final class PercentEscaping {
                 switch (parser.currentToken()) {
                     case FIELD_NAME -> generator.writeFieldName(escapeText(parser.getText()));
                     case VALUE_STRING -> generator.writeString(escapeText(parser.getText()));
-                    case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> generator.writeNumber(parser.getText());
+                    case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> generator.writeNumber(readNumber(parser));
                     default -> generator.copyCurrentEvent(parser);
                 }
                 if (parser.getParsingContext().inRoot() && parser.nextToken() != null) {
@@ -62,5 +57,13 @@ final class PercentEscaping {
             }
         }
         return output.toByteArray();
+    }
+
+    /** Titanium would spend minutes on the digits of a number such as 1e-99999999. */
+    private static String readNumber(JsonParser parser) throws IOException {
+        if (Math.abs((long) parser.getDecimalValue().scale()) > MAX_SCALE) {
+            throw new JsonParseException(parser, "the exponent of a number exceeds " + MAX_SCALE);
+        }
+        return parser.getText();
     }
 }
