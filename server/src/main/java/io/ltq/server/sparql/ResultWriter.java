@@ -5,19 +5,18 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
 import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Triple;
+import org.apache.jena.rdf.model.impl.Util;
 import org.apache.jena.riot.Lang;
-import org.apache.jena.riot.RDFDataMgr;
-import org.apache.jena.riot.system.StreamRDF;
-import org.apache.jena.riot.system.StreamRDFWriter;
+import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.exec.RowSetStream;
-import org.apache.jena.sparql.graph.GraphFactory;
 import org.apache.jena.sparql.resultset.ResultsWriter;
 
 /** Serializes the rows of a query with Jena's writers. */
@@ -49,30 +48,30 @@ public final class ResultWriter {
                         .lang(language)
                         .build()
                         .write(output, rows.findAny().isPresent());
-            case SELECT ->
-                ResultsWriter.create()
-                        .lang(language)
-                        .build()
-                        .write(
-                                output,
-                                RowSetStream.create(
-                                        Var.varList(accepted.variables()),
-                                        rows.map(ResultWriter::toBinding).iterator()));
-            case CONSTRUCT, DESCRIBE -> writeGraph(rows.map(ResultWriter::toTriple), language, output);
+            case SELECT -> writeTable(accepted.variables(), rows, language, output);
+            case CONSTRUCT, DESCRIBE -> GraphWriter.writeGraph(rows.map(ResultWriter::toTriple), language, output);
         }
     }
 
-    private static void writeGraph(Stream<Triple> triples, Lang language, OutputStream output) {
-        if (StreamRDFWriter.registered(language)) {
-            StreamRDF writer = StreamRDFWriter.getWriterStream(output, language);
-            writer.start();
-            triples.forEach(writer::triple);
-            writer.finish();
-        } else {
-            Graph graph = GraphFactory.createDefaultGraph();
-            triples.forEach(graph::add);
-            RDFDataMgr.write(output, graph, language);
-        }
+    private static void writeTable(
+            List<String> variables, Stream<Map<String, RdfTerm>> rows, Lang language, OutputStream output) {
+        Stream<Binding> bindings = (language.equals(ResultSetLang.RS_XML)
+                        ? rows.map(ResultWriter::escapeXmlDatatypes)
+                        : rows)
+                .map(ResultWriter::toBinding);
+        ResultsWriter.create()
+                .lang(language)
+                .build()
+                .write(output, RowSetStream.create(Var.varList(variables), bindings.iterator()));
+    }
+
+    /** Jena's XML writer copies a datatype into its attribute unescaped, with which a pod could add rows. */
+    private static Map<String, RdfTerm> escapeXmlDatatypes(Map<String, RdfTerm> row) {
+        Map<String, RdfTerm> escapedRow = new HashMap<>(row);
+        escapedRow.replaceAll((variable, term) -> term.datatype() == null
+                ? term
+                : RdfTerm.ofLiteral(term.value(), Util.substituteStandardEntities(term.datatype()), null));
+        return escapedRow;
     }
 
     private static Binding toBinding(Map<String, RdfTerm> row) {

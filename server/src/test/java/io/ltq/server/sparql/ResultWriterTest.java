@@ -1,0 +1,103 @@
+package io.ltq.server.sparql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryForm;
+import io.ltq.api.RdfTerm;
+import io.ltq.api.Reachability;
+import io.ltq.engine.rdf.TermEncoding;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.sparql.resultset.ResultsReader;
+import org.apache.jena.sys.JenaSystem;
+import org.apache.jena.vocabulary.RDF;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reads each format back, to check that text from a pod cannot change the structure of a result. */
+class ResultWriterTest {
+    private static final RdfTerm PREDICATE = RdfTerm.ofIri("https://pod.example/p");
+    private static final List<RdfTerm> OBJECTS = List.of(
+            RdfTerm.ofIri("https://pod.example/?a&b"),
+            RdfTerm.ofLiteral("<a>\"\n&", null, "en"),
+            RdfTerm.ofLiteral("plain", null, null),
+            RdfTerm.ofLiteral("</j.0:p><j.0:forged>1</j.0:forged><j.0:p>", RDF.uri + "XMLLiteral", null),
+            RdfTerm.ofLiteral("{malformed", RDF.uri + "JSON", null),
+            RdfTerm.ofLiteral("a", "https://pod.example/type?a&b", null));
+
+    static {
+        JenaSystem.init();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TURTLE", "N_TRIPLES", "JSON_LD", "RDF_XML"})
+    void preservesEveryTermOfGraph(ResultFormat format) {
+        Graph graph = writeAndParseGraph(
+                format, OBJECTS.stream().map(object -> createRow(RdfTerm.ofBlankNode("b"), PREDICATE, object)));
+        assertThat(graph.stream().map(Triple::getObject))
+                .containsExactlyInAnyOrderElementsOf(
+                        OBJECTS.stream().map(TermEncoding::toNode).toList());
+        assertThat(graph.stream().map(Triple::getSubject).distinct()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "XML"})
+    void preservesDatatypeWithMarkup(ResultFormat format) {
+        RdfTerm term = RdfTerm.ofLiteral("a", "urn:a&b\"/></binding></result><result><binding name='x", null);
+        InputStream body = writeRows(QueryForm.SELECT, format, Stream.of(Map.of("object", term)));
+        assertThat(ResultsReader.create().lang(format.getLanguage()).build().readRowSet(body).stream()
+                        .map(row -> row.get("object")))
+                .containsExactly(TermEncoding.toNode(term));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"JSON_LD", "RDF_XML"})
+    void writesLongChain(ResultFormat format) {
+        int tripleCount = 5_000;
+        Stream<Map<String, RdfTerm>> rows = IntStream.range(0, tripleCount)
+                .mapToObj(index -> createRow(
+                        RdfTerm.ofIri("urn:node:" + index), PREDICATE, RdfTerm.ofIri("urn:node:" + (index + 1))));
+        assertThat(writeAndParseGraph(format, rows).size()).isEqualTo(tripleCount);
+    }
+
+    @Test
+    void namesPredicateThatRdfXmlCannotRepresent() {
+        RdfTerm predicate = RdfTerm.ofIri("https://pod.example/1");
+        assertThatThrownBy(() ->
+                        writeAndParseGraph(ResultFormat.RDF_XML, Stream.of(createRow(predicate, predicate, predicate))))
+                .isInstanceOf(LtqException.class)
+                .hasMessageContaining(predicate.value());
+    }
+
+    private static Map<String, RdfTerm> createRow(RdfTerm subject, RdfTerm predicate, RdfTerm object) {
+        return Map.of("subject", subject, "predicate", predicate, "object", object);
+    }
+
+    private static Graph writeAndParseGraph(ResultFormat format, Stream<Map<String, RdfTerm>> rows) {
+        return RDFParser.source(writeRows(QueryForm.CONSTRUCT, format, rows))
+                .lang(format.getLanguage())
+                .checking(false)
+                .toGraph();
+    }
+
+    private static InputStream writeRows(QueryForm form, ResultFormat format, Stream<Map<String, RdfTerm>> rows) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        QueryEvent.Accepted accepted = new QueryEvent.Accepted(
+                "id", form, List.of("object"), false, List.of(), Reachability.ofRule(Reachability.Rule.NONE));
+        ResultWriter.writeResults(accepted, Completeness.PARTIAL, rows, format.getLanguage(), output);
+        return new ByteArrayInputStream(output.toByteArray());
+    }
+}
