@@ -3,10 +3,15 @@ import static java.util.stream.Collectors.joining;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.ltq.embedded.EmbeddedEngine;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.fetch.FetchOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +22,7 @@ import org.apache.jena.riot.RDFFormat;
 import org.apache.jena.riot.RDFLanguages;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.RDFWriter;
+import picocli.CommandLine;
 
 /**
  * Serves generated book catalogs on loopback, without delay. {@code /SIZE.EXTENSION/index/} links to SIZE books, each
@@ -44,25 +50,40 @@ final class CatalogServer implements AutoCloseable {
         server.start();
     }
 
-    String getOrigin() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+    /** Returns the options that restrict an engine to this server, and a burst of connections to its accept queue. */
+    List<String> listFetchOptions() {
+        return List.of(
+                "--allowed-origins-only",
+                "--allow-origin=" + getOrigin(),
+                "--pod-pattern=" + getOrigin() + "/*/*/",
+                "--max-pod-connections=500");
     }
 
-    String getPodPattern() {
-        return getOrigin() + "/*/*/";
+    EmbeddedEngine createEngine() {
+        FetchOptions options = CommandLine.populateCommand(new FetchOptions(), listFetchOptions().toArray(String[]::new));
+        return new EmbeddedEngine(options.toPolicy(), options.toConfig(), EngineConfig.DEFAULT);
+    }
+
+    String formatBaseIri(int bookCount, String extension) {
+        return getOrigin() + "/" + bookCount + "." + extension + "/";
     }
 
     /** Renders a catalog, so that no timed query waits for that, and returns its base IRI. */
     String prepareCatalog(int bookCount, String extension) {
-        String path = "/" + bookCount + "." + extension + "/";
+        String baseIri = formatBaseIri(bookCount, extension);
+        String path = URI.create(baseIri).getPath();
         getBody(path + "index/");
         IntStream.range(0, bookCount).parallel().forEach(book -> getBody(path + book + "/"));
-        return getOrigin() + path;
+        return baseIri;
     }
 
     @Override
     public void close() {
         server.stop(0);
+    }
+
+    private String getOrigin() {
+        return "http://127.0.0.1:" + server.getAddress().getPort();
     }
 
     private void serveDocument(HttpExchange exchange) throws IOException {

@@ -1,5 +1,3 @@
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryEvent;
@@ -22,7 +20,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,19 +33,20 @@ import org.apache.commons.io.FileUtils;
 public final class InterfaceTimings {
     private static final int MAX_DOCUMENTS = 80_000;
     private static final int TIMEOUT_MILLIS = 120_000;
-    private static final int EXIT_CODE_PARTIAL = 3;
 
     private final Path directory;
     private final URI server;
     private final String sparql;
     private final String token;
     private final LtqClient client;
+    private final Commands commands;
 
     private InterfaceTimings(Path directory, URI server, String sparql, String token) {
         this.directory = directory;
         this.server = server;
         this.sparql = sparql;
         this.token = token;
+        commands = new Commands(server, token);
         client = LtqClient.newBuilder(List.of(server)).setTokenSupplier(() -> token).build();
     }
 
@@ -99,24 +97,24 @@ public final class InterfaceTimings {
         cases.put("query, embedded", () -> readToEnd(engine.submitQuery(embeddedRequest)));
         cases.put("query, command", () -> runQueryCommand("--config=" + directory.resolve("node.properties")));
         cases.put("query, command --server", () -> runQueryCommand("--server=" + server));
-        cases.put("query, /v1", () -> runCurl("/v1/queries", "--data-binary", body));
-        cases.put("query, /sparql", () -> runCurl("/sparql" + parameters, "--data-urlencode", "query=" + sparql));
+        cases.put("query, /v1", () -> commands.runCurl("/v1/queries", "--data-binary", body));
+        cases.put("query, /sparql", () -> commands.runCurl("/sparql" + parameters, "--data-urlencode", "query=" + sparql));
         cases.put("query, Java client", () -> readToEnd(client.submitQuery(request)));
-        cases.put("query, TypeScript client", () -> runTypeScriptClient("query", body));
+        cases.put("query, TypeScript client", () -> commands.runTypeScriptClient("query", body));
         return cases;
     }
 
     private Map<String, Callable<?>> listReadCases(String id) {
         Map<String, Callable<?>> cases = new LinkedHashMap<>();
-        cases.put("resume, /v1", () -> runCurl("/v1/queries/" + id + "/results?offset=0"));
+        cases.put("resume, /v1", () -> commands.runCurl("/v1/queries/" + id + "/results?offset=0"));
         cases.put("resume, Java client", () -> readToEnd(client.resumeQuery(id, 0)));
-        cases.put("resume, TypeScript client", () -> runTypeScriptClient("resume", id));
-        cases.put("resume, command", () -> runProcess("bin/ltq", "query", "--server=" + server, "--resume=" + id));
-        cases.put("page, /v1", () -> runCurl("/v1/queries/" + id + "/rows?start=20&limit=20"));
-        cases.put("manifest, /v1", () -> runCurl("/v1/queries/" + id + "/manifest"));
+        cases.put("resume, TypeScript client", () -> commands.runTypeScriptClient("resume", id));
+        cases.put("resume, command", () -> commands.runProcess("bin/ltq", "query", "--server=" + server, "--resume=" + id));
+        cases.put("page, /v1", () -> commands.runCurl("/v1/queries/" + id + "/rows?start=20&limit=20"));
+        cases.put("manifest, /v1", () -> commands.runCurl("/v1/queries/" + id + "/manifest"));
         cases.put("manifest, Java client", () -> client.getManifest(id));
-        cases.put("manifest, TypeScript client", () -> runTypeScriptClient("manifest", id));
-        cases.put("manifest, command", () -> runProcess("bin/ltq", "manifest", "--server=" + server, id));
+        cases.put("manifest, TypeScript client", () -> commands.runTypeScriptClient("manifest", id));
+        cases.put("manifest, command", () -> commands.runProcess("bin/ltq", "manifest", "--server=" + server, id));
         return cases;
     }
 
@@ -124,12 +122,16 @@ public final class InterfaceTimings {
         for (Map.Entry<String, Callable<?>> entry : cases.entrySet()) {
             System.out.printf("%-30s", entry.getKey());
             for (int run = 0; run < runCount; run++) {
-                long startNanos = System.nanoTime();
-                entry.getValue().call();
-                System.out.printf(Locale.ROOT, " %6.2f s", (System.nanoTime() - startNanos) / 1e9);
+                printElapsedTime(entry.getValue());
             }
             System.out.println();
         }
+    }
+
+    static void printElapsedTime(Callable<?> call) throws Exception {
+        long startNanos = System.nanoTime();
+        call.call();
+        System.out.printf(Locale.ROOT, " %6.2f s", (System.nanoTime() - startNanos) / 1e9);
     }
 
     private QueryRequest.Builder newRequestBuilder() {
@@ -139,7 +141,7 @@ public final class InterfaceTimings {
                 .setTimeoutMs(TIMEOUT_MILLIS);
     }
 
-    private static QueryEvent.End readToEnd(QueryStream stream) {
+    static QueryEvent.End readToEnd(QueryStream stream) {
         try (stream) {
             for (QueryEvent event : stream) {
                 if (event instanceof QueryEvent.End end) {
@@ -153,29 +155,6 @@ public final class InterfaceTimings {
     private int runQueryCommand(String option) throws IOException {
         String budget = "--max-documents=" + MAX_DOCUMENTS;
         String timeout = "--timeout-ms=" + TIMEOUT_MILLIS;
-        return runProcess("bin/ltq", "query", sparql, option, "--max-age-seconds=0", budget, timeout);
-    }
-
-    private int runCurl(String path, String... options) throws IOException {
-        List<String> command = new ArrayList<>(List.of("curl", "-fsS", server + path));
-        command.addAll(List.of("-H", "Authorization: Bearer " + token));
-        command.addAll(List.of(options));
-        return runProcess(command.toArray(String[]::new));
-    }
-
-    private int runTypeScriptClient(String call, String argument) throws IOException {
-        return runProcess("node", "benchmarks/interfaces/client.mjs", server.toString(), call, argument);
-    }
-
-    private int runProcess(String... command) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD);
-        builder.environment().put("LTQ_TOKEN", token);
-        Process process = builder.start();
-        String errorOutput = new String(process.getErrorStream().readAllBytes(), UTF_8);
-        int exitCode = process.onExit().join().exitValue();
-        if (exitCode != 0 && exitCode != EXIT_CODE_PARTIAL) {
-            throw new IOException(command[0] + " exited with code " + exitCode + ": " + errorOutput);
-        }
-        return exitCode;
+        return commands.runProcess("bin/ltq", "query", sparql, option, "--max-age-seconds=0", budget, timeout);
     }
 }

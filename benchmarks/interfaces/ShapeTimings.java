@@ -2,11 +2,8 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.embedded.EmbeddedEngine;
 import io.ltq.embedded.EmbeddedQuery;
-import io.ltq.engine.execution.EngineConfig;
-import io.ltq.fetch.FetchOptions;
 import java.io.IOException;
 import java.util.Locale;
-import picocli.CommandLine;
 
 /** Times each query of shapes.txt on the embedded engine at two sizes, to expose superlinear growth. */
 public final class ShapeTimings {
@@ -20,7 +17,7 @@ public final class ShapeTimings {
     public static void main(String[] arguments) throws IOException {
         String namePattern = arguments.length > 1 ? arguments[1] : ".*";
         try (CatalogServer server = new CatalogServer(Long.parseLong(arguments[0]));
-                EmbeddedEngine engine = createEngine(server)) {
+                EmbeddedEngine engine = server.createEngine()) {
             System.out.printf(Locale.ROOT, "%-20s %,8d %,8d  ratio%n", "books", SMALL_BOOK_COUNT, LARGE_BOOK_COUNT);
             for (CatalogQuery query : CatalogQuery.readQueries()) {
                 if (query.name().matches(namePattern)) {
@@ -28,17 +25,6 @@ public final class ShapeTimings {
                 }
             }
         }
-    }
-
-    /** The connection limit keeps a burst within the server's accept queue. */
-    private static EmbeddedEngine createEngine(CatalogServer server) {
-        FetchOptions options = CommandLine.populateCommand(
-                new FetchOptions(),
-                "--allowed-origins-only",
-                "--allow-origin=" + server.getOrigin(),
-                "--pod-pattern=" + server.getPodPattern(),
-                "--max-pod-connections=500");
-        return new EmbeddedEngine(options.toPolicy(), options.toConfig(), EngineConfig.DEFAULT);
     }
 
     private static void printTimings(EmbeddedEngine engine, CatalogServer server, CatalogQuery query) {
