@@ -143,7 +143,7 @@ final class AdmissionPolicy {
                 Math.max(0, usage.getCost().getWork() - ticket.usage.getCost().getWork());
         workRate.addWork(work);
         unthrottledWorkRate.addWork(ticket.isThrottled(usage.getUrlCount()) ? 0 : work);
-        computation.recordUsage(ticket.usage, usage);
+        computation.recordBusyTime(usage.cpuNanos() - ticket.usage.cpuNanos());
         setCharge(ticket, ticket.recordUsage(usage));
     }
 
@@ -167,7 +167,7 @@ final class AdmissionPolicy {
         memoryUtilization = sample.memoryUtilization();
         delay.addSample(sample.delaySeconds());
         running.advanceClock(intervalSeconds);
-        computation.advanceClock(intervalSeconds);
+        computation.advanceClock(intervalSeconds, running.getTickets());
         cluster = new ClusterLoad(createReport(), peerReports);
         rateController.recordLoad(intervalSeconds, cluster);
         for (Priority priority : Priority.values()) {

@@ -1,25 +1,33 @@
 package io.ltq.server.admission;
 
+import java.util.Collection;
+
 /**
- * The admitted time of compute-bound queries that exceeds what the query loops had to spare: a leaky bucket for all of
- * them, and one for those of normal priority. They wait for no pod, so every second in the bucket is a second of their
- * latency, and the bucket is much smaller than that of the {@link WorkBacklog}. Not thread-safe.
+ * Limits compute-bound queries by the time of the query loops. They wait for no pod, so every second of backlog is a
+ * second of their latency. A small leaky bucket paces them by their estimates, and the length of the run queue corrects
+ * for wrong ones. Queries of normal priority compete only with each other. Not thread-safe.
  */
 final class ComputationBacklog {
-    private static final double BUCKET_SECONDS_PER_LOOP = 0.5;
+    private static final double BUCKET_SECONDS_PER_LOOP = 0.4;
 
-    /** Less than this is no more than the cost of a few hundred documents, so the {@link WorkBacklog} suffices. */
+    /** Less than this is the cost of a few hundred documents, for which the {@link WorkBacklog} suffices. */
     private static final double MIN_COMPUTATION_SECONDS = 0.01;
 
-    private static final double MIN_LOOP_SHARE = 0.1;
+    /** A query whose charge grows beyond this no longer counts against those of normal priority. */
+    private static final double MAX_NORMAL_SECONDS = 2.5;
+
+    /** Below this share of the loops' time, queries that have run lately are waiting for documents, not for a loop. */
+    private static final double SATURATED_SHARE = 0.8;
 
     private final int loopCount;
     private final double targetUtilization;
     private double normalSeconds;
     private double totalSeconds;
+    private int normalRunnableCount;
+    private int totalRunnableCount;
 
-    /** The time that other queries have run since the last {@link #advanceClock}. */
-    private double traversalSeconds;
+    /** The time that all queries have run since the last {@link #advanceClock}. */
+    private double busySeconds;
 
     ComputationBacklog(int loopCount, double targetUtilization) {
         this.loopCount = loopCount;
@@ -27,37 +35,46 @@ final class ComputationBacklog {
     }
 
     boolean hasRoom(Priority priority, double computationSeconds) {
+        boolean isNormal = priority == Priority.NORMAL;
         return computationSeconds < MIN_COMPUTATION_SECONDS
-                || (priority == Priority.NORMAL ? normalSeconds : totalSeconds) < BUCKET_SECONDS_PER_LOOP * loopCount;
+                || ((isNormal ? normalSeconds : totalSeconds) < BUCKET_SECONDS_PER_LOOP * loopCount
+                        && (isNormal ? normalRunnableCount : totalRunnableCount) <= loopCount);
     }
 
-    /** Replaces the charge of one query, which takes at most one loop's bucket from the others of normal priority. */
     void replaceCharge(Priority priority, double oldSeconds, double newSeconds) {
         totalSeconds = Math.max(0, totalSeconds + newSeconds - oldSeconds);
-        if (priority == Priority.NORMAL) {
-            double increase =
-                    Math.min(newSeconds, BUCKET_SECONDS_PER_LOOP) - Math.min(oldSeconds, BUCKET_SECONDS_PER_LOOP);
-            normalSeconds = Math.max(0, normalSeconds + increase);
-        }
+        normalSeconds = Math.max(
+                0, normalSeconds + getNormalSeconds(priority, newSeconds) - getNormalSeconds(priority, oldSeconds));
     }
 
-    void recordUsage(QueryUsage oldUsage, QueryUsage newUsage) {
-        if (!newUsage.isComputeBound()) {
-            traversalSeconds += (double) (newUsage.cpuNanos() - oldUsage.cpuNanos()) / 1e9;
-        }
+    void recordBusyTime(long nanos) {
+        busySeconds += (double) nanos / 1e9;
     }
 
-    void advanceClock(double seconds) {
+    void advanceClock(double seconds, Collection<Ticket> runningTickets) {
         double loopSeconds = loopCount * seconds;
-        double spareSeconds =
-                Math.max(MIN_LOOP_SHARE * loopSeconds, targetUtilization * loopSeconds - traversalSeconds);
-        normalSeconds = Math.max(0, normalSeconds - spareSeconds);
-        totalSeconds = Math.max(0, totalSeconds - spareSeconds);
-        traversalSeconds = 0;
+        normalSeconds = Math.max(0, normalSeconds - targetUtilization * loopSeconds);
+        totalSeconds = Math.max(0, totalSeconds - targetUtilization * loopSeconds);
+        normalRunnableCount = 0;
+        totalRunnableCount = 0;
+        if (busySeconds >= SATURATED_SHARE * loopSeconds) {
+            runningTickets.stream().filter(ticket -> ticket.isComputing).forEach(ticket -> {
+                totalRunnableCount++;
+                normalRunnableCount +=
+                        getNormalSeconds(ticket.priority, ticket.charge.computationSeconds()) > 0 ? 1 : 0;
+            });
+        }
+        busySeconds = 0;
     }
 
     void clear() {
         normalSeconds = 0;
         totalSeconds = 0;
+        normalRunnableCount = 0;
+        totalRunnableCount = 0;
+    }
+
+    private static double getNormalSeconds(Priority priority, double seconds) {
+        return priority == Priority.NORMAL && seconds <= MAX_NORMAL_SECONDS ? seconds : 0;
     }
 }

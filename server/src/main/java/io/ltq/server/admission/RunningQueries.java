@@ -51,6 +51,10 @@ final class RunningQueries {
         }
     }
 
+    Set<Ticket> getTickets() {
+        return tickets;
+    }
+
     int getCount() {
         return tickets.size();
     }

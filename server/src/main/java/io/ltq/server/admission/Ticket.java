@@ -18,6 +18,9 @@ final class Ticket {
     /** Whether the query has normal priority although nothing is known of its cost, in order to measure its template. */
     final boolean isProbe;
 
+    /** Whether the query is compute-bound and has run between its last two samples. */
+    boolean isComputing;
+
     boolean isResumed;
     QueryUsage usage = QueryUsage.NONE;
     QueryCost charge = QueryCost.ZERO;
@@ -36,6 +39,7 @@ final class Ticket {
 
     /** Returns the query's new charge, which never falls while it runs. */
     QueryCost recordUsage(QueryUsage newUsage) {
+        isComputing = newUsage.isComputeBound() && newUsage.cpuNanos() > usage.cpuNanos();
         usage = newUsage;
         template.recordRunningQuery(usage, ageSeconds);
         QueryCost expected = template.predictCost(submission);

@@ -197,23 +197,33 @@ class AdmissionPolicyTest {
     }
 
     @Test
-    void admitsComputationAtTheRateThatOtherQueriesLeaveOnTheQueryLoop() {
-        QueryUsage computed = new QueryUsage(8, 0, 0, 100_000_000, true);
-        Ticket traversal = policy.admitQuery(new Submission("reader", 1, 50_000, 100_000));
+    void admitsComputationAtTheRateOfTheQueryLoopAndStillAcceptsOtherQueries() {
+        policy.admitQuery(new Submission("reader", 1, 50_000, 100_000));
         int admittedCount = 0;
 
         for (int step = 0; step < 200; step++) {
-            policy.recordUsage(traversal, new QueryUsage(step, 0, 0, step * 40_000_000L, false));
-            for (Ticket ticket; (ticket = tryAdmitQuery("user-" + admittedCount)) != null; admittedCount++) {
-                policy.recordUsage(ticket, computed);
-                policy.releaseTicket(ticket, false);
+            for (; policy.hasRoom(createSubmission("user-" + admittedCount)); admittedCount++) {
+                runQuery("user-" + admittedCount, new QueryUsage(8, 0, 0, 100_000_000, true));
             }
             assertThat(policy.hasRoom(new Submission("other", 2, 50_000, 10_000)))
                     .isTrue();
             policy.recordSample(new LoadSample(0.1, 0.45, 0.002, 0), List.of());
         }
 
-        assertThat(admittedCount).as("queries of 0.1 s in half of 20 s").isBetween(95, 110);
+        assertThat(admittedCount).as("queries of 0.1 s in 20 s").isBetween(175, 190);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, false", "5, true"})
+    void refusesComputationWhileQueriesWaitForTheLoop(long cpuMillis, boolean expectedRoom) {
+        runQuery("first", new QueryUsage(8, 0, 0, 20_000_000, true));
+
+        for (String user : List.of("alice", "bob")) {
+            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, cpuMillis * 1_000_000, true));
+        }
+        policy.recordSample(new LoadSample(0.1, 0.5, 0.002, 0), List.of());
+
+        assertThat(policy.hasRoom(createSubmission("carol"))).isEqualTo(expectedRoom);
     }
 
     @Test
@@ -258,8 +268,12 @@ class AdmissionPolicyTest {
     }
 
     private void runHomepage() {
-        Ticket ticket = tryAdmitQuery("first");
-        policy.recordUsage(ticket, new QueryUsage(9_000, 0, 0, 0, false));
+        runQuery("first", new QueryUsage(9_000, 0, 0, 0, false));
+    }
+
+    private void runQuery(String user, QueryUsage usage) {
+        Ticket ticket = tryAdmitQuery(user);
+        policy.recordUsage(ticket, usage);
         policy.releaseTicket(ticket, false);
     }
 
