@@ -59,7 +59,12 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             boolean excused = pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos);
             long silenceNanos = pool.opener.getSilenceNanos(nowNanos);
-            pool.queue.retainExchanges(exchange -> exchange.reviewWait(silenceNanos, excused ? intervalNanos : 0));
+            pool.queue.retainExchanges(exchange -> {
+                if (excused) {
+                    exchange.onPoolDelay(intervalNanos);
+                }
+                return exchange.reviewWait(silenceNanos);
+            });
             pool.overload.recordBacklog(nowNanos);
             // The limits of an overloaded origin also change with time alone.
             pool.requestDispatch();

@@ -51,9 +51,11 @@ public interface Exchange {
      * Is called periodically while the exchange waits for a connection, and returns false if the exchange has ended.
      *
      * @param silenceNanos for how long the origin has not reacted to connection attempts
-     * @param poolDelayNanos how much of the time since the previous call was due to the pool's own limits
      */
-    boolean reviewWait(long silenceNanos, long poolDelayNanos);
+    boolean reviewWait(long silenceNanos);
+
+    /** Reports that the last {@code delayNanos} went into waiting for a connection, in the pool or in an accept queue. */
+    void onPoolDelay(long delayNanos);
 
     /** Decides, immediately before the socket write, whether the request may be sent. */
     WriteDecision beginWrite(Handle handle);

@@ -100,6 +100,8 @@ final class Http1Connection extends Connection {
         if (pool.overload.isOverloaded(client.clock.getNanos())) {
             if (pool.overload.hasProcessedUntil(connectionId, current.sentNanos)) {
                 current.confirmArrival(client.clock.getNanos());
+            } else {
+                current.exchange.onPoolDelay(client.clock.getNanos() - current.sentNanos);
             }
             return;
         }

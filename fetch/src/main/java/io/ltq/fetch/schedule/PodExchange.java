@@ -82,7 +82,7 @@ final class PodExchange implements Exchange {
 
     /** A process without authority may itself be cut off from the network, so its requests start again later. */
     @Override
-    public boolean reviewWait(long silenceNanos, long poolDelayNanos) {
+    public boolean reviewWait(long silenceNanos) {
         boolean authorized = isAuthorized();
         long waitNanos = scheduler.clock.getNanos() - startNanos;
         if (authorized) {
@@ -92,11 +92,13 @@ final class PodExchange implements Exchange {
             withdrawExchange();
             return false;
         }
-        if (poolDelayNanos > 0) {
-            request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(
-                    Math.min(poolDelayNanos, waitNanos), scheduler.clock.getMonotonicNanos()));
-        }
         return true;
+    }
+
+    @Override
+    public void onPoolDelay(long delayNanos) {
+        long waitNanos = Math.min(delayNanos, scheduler.clock.getNanos() - startNanos);
+        request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(waitNanos, scheduler.clock.getMonotonicNanos()));
     }
 
     /**
