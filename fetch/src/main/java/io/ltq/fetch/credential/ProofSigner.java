@@ -16,18 +16,14 @@ import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import io.ltq.api.ErrorCode;
-import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.io.IOException;
 import java.security.Provider;
 import java.text.ParseException;
-import java.time.Instant;
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Signs DPoP proofs (RFC 9449) with one key, and remembers each server's latest nonce. Thread-safe. */
@@ -37,8 +33,15 @@ final class ProofSigner {
     private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");
     private static final int MAX_NONCE_COUNT = 256;
     private static final int MAX_NONCE_LENGTH = 512;
+    private static final Base64.Encoder BASE64_URL = Base64.getUrlEncoder().withoutPadding();
+    private static final ThreadLocal<ProofClaimsEncoder> CLAIMS_ENCODER =
+            ThreadLocal.withInitial(ProofClaimsEncoder::new);
 
-    private final JWSSigner signer;
+    private interface SigningFunction {
+        byte[] signBytes(byte[] input) throws JOSEException;
+    }
+
+    private final SigningFunction signer;
     private final JWSHeader header;
     private final String encodedHeader;
     private final Cache<String, String> noncesByOrigin = Caffeine.newBuilder()
@@ -46,7 +49,7 @@ final class ProofSigner {
             .executor(Runnable::run)
             .build();
 
-    private ProofSigner(JWSSigner signer, JWSHeader header) {
+    private ProofSigner(SigningFunction signer, JWSHeader header) {
         this.signer = signer;
         this.header = header;
         encodedHeader = header.toBase64URL().toString();
@@ -78,23 +81,12 @@ final class ProofSigner {
 
     /** Returns a new proof; {@code tokenHash} is null in a request for a token. */
     HeaderField createProof(String method, DocumentUrl url, @Nullable String tokenHash) {
-        Map<String, Object> claims = new LinkedHashMap<>();
-        claims.put("jti", UUID.randomUUID().toString());
-        claims.put("htm", method);
-        claims.put("htu", url.getTextWithoutQuery());
-        claims.put("iat", Instant.now().getEpochSecond());
-        if (tokenHash != null) {
-            claims.put("ath", tokenHash);
-        }
-        String nonce = noncesByOrigin.getIfPresent(url.getOrigin());
-        if (nonce != null) {
-            claims.put("nonce", nonce);
-        }
+        String nonce = noncesByOrigin.estimatedSize() == 0 ? null : noncesByOrigin.getIfPresent(url.getOrigin());
         try {
-            String signingInput = encodedHeader + "."
-                    + Base64.getUrlEncoder().withoutPadding().encodeToString(Json.MAPPER.writeValueAsBytes(claims));
-            return new HeaderField(
-                    HeaderField.Name.DPOP, signingInput + "." + signer.sign(header, signingInput.getBytes(US_ASCII)));
+            byte[] claims = CLAIMS_ENCODER.get().encodeClaims(method, url, tokenHash, nonce);
+            String signingInput = encodedHeader + "." + BASE64_URL.encodeToString(claims);
+            byte[] signature = signer.signBytes(signingInput.getBytes(US_ASCII));
+            return new HeaderField(HeaderField.Name.DPOP, signingInput + "." + BASE64_URL.encodeToString(signature));
         } catch (IOException | JOSEException e) {
             throw new IllegalStateException("Cannot sign a DPoP proof with " + header.getAlgorithm(), e);
         }
@@ -128,8 +120,11 @@ final class ProofSigner {
                 .type(PROOF_TYPE)
                 .jwk(key.toPublicJWK())
                 .build();
+        SigningFunction function = signer instanceof ECDSASigner ecSigner && algorithm.equals(JWSAlgorithm.ES256)
+                ? input -> Es256Signer.signBytes(ecSigner.getPrivateKey(), input)
+                : input -> signer.sign(header, input).decode();
         // A key that parses but cannot sign fails here rather than in the scheduler.
-        signer.sign(header, new byte[1]);
-        return new ProofSigner(signer, header);
+        function.signBytes(new byte[1]);
+        return new ProofSigner(function, header);
     }
 }
