@@ -101,3 +101,34 @@ was estimated to save under a quarter, and would need a second path for TLS. It 
 **Coalescing wake-ups** (`WakeupLimitingEventLoop` in commit b8b82c7). Sleeping and waking were about 8% of a node's profile, so a
 busy loop was made to poll only every 2 or 4 ms. On 24 machines a node then used 1.74 and 1.71 cores, against 1.73 and 1.75 without.
 It was removed.
+
+## Counting HTTP/1.1's system calls
+One node on three cores served 2 homepages/s from a simulator on loopback, and 0.8-1 with TLS and DPoP. `perf stat` counted on the network
+loops, and async-profiler sampled them after a minute. Versions ran side by side, once each, on an overloaded machine: code that had not changed
+differed by up to 10%. Figures are per request.
+
+| Part | Plain, µs | TLS and DPoP, µs | Count, plain |
+| --- | --- | --- | --- |
+| `send`, two thirds of which is the server's receive path on loopback | 18.6 | 19.8 | 1.0 |
+| `recv` | 3.0 | 3.0 | 0.93: no second reads |
+| Sleeping and polling | 6.2 | 7.7 | 0.05 context switches |
+| `TCP_QUICKACK` | 2.4 | 2.9 | 1.0 |
+| Connecting and closing | 6.8 | 8.8 | 0.043 connections of about 16 system calls |
+| Netty's pipeline, encoding and decoding | 14.2 | 22.7 | |
+| Scheduler, cache and parsing | 16.0 | 19.8 | |
+| TLS, mostly handshakes | | 44.1 | |
+| DPoP | | 26.3 | |
+
+All `epoll_ctl` calls belong to connecting and closing, and `TCP_INFO` is read only for overdue requests. New connections equal the
+timeouts (0.037) plus the resets (0.006), so the pool adds no churn of its own until it reaches the descriptor limit. Sessions are resumed:
+no sample fell into certificate validation. So little was left to remove:
+
+| Change | Effect | Kept |
+| --- | --- | --- |
+| `TCP_QUICKACK` only after 35 ms of idleness, before which Linux has not left the delayed mode | 1.0 calls, then 0.5-0.7; 2.5 µs, then 1.1 (2.8 and 1.1 with TLS) | Yes |
+| DPoP: a `Signature` per thread, hashing in Java, streamed JSON, random ids drawn in bulk, the JDK's Base64 | 27.9 µs, then 24.6, of which the native signature is 20.9 | Yes |
+| Reading up to 64 ready sockets first, then prefetching and processing their responses, as over HTTP/2 | 69.6 µs on the loops, then 67.6, but unchanged parts fell as much | No |
+| `-Djdk.tls.namedGroups=x25519,secp256r1,secp384r1` | TLS 46 µs, then 36, despite a third more connections | No: it gives up the post-quantum key exchange for connections that carry credentials |
+
+io_uring was not tried again. It would save the entry into the kernel, not TCP's work, and it had tied before. These changes cannot
+bring 70 µs per document down to 50: a send, a receive and a new connection per failing request are what HTTP/1.1 costs.

@@ -36,3 +36,49 @@ used to replace such a connection sooner. Cold bursts, three runs of both versio
 
 The failures were exhausted retries. They ended with two more changes: a loss while the origin still answers uses up no retry, and
 the retry of a stale connection keeps waiting for a new one when an attempt is replaced.
+
+## An overloaded server
+On six machines, simulators without spare CPU overflowed their listen queues, coverage fell to 69%, and no query got `busy`. To reproduce
+that, one node on three cores served 2 homepages/s from 30,000 pods, and after the warm-up the simulator was confined to one core that it
+shared with 12 busy loops. It then served about 5,000 of 19,000 requests/s. Other load ran on the machine in all these runs.
+
+Connect times showed nothing, because the server's kernel completes handshakes. Its process accepts only a few connections per iteration
+of its event loop, so requests on new connections waited for seconds, with a TCP acknowledgement, and timed out. Each timeout opened
+another connection behind the dead ones. After 36 s the accept queues held 130,000.
+
+`OverloadControl` has three parts, which were measured only together:
+
+1. **A limit on connections that are not known to be accepted.** A response proves that for its connection and all earlier ones.
+2. **A limit on open requests,** lowered while even the fastest response of a round is late. A limit of throughput times a target delay
+   was rejected, since it would shrink to nothing for a server that is always slower than the target. This one gives up if halving does not help.
+3. **Responses as the only evidence for a timeout,** as over HTTP/2.
+
+Unanswered connections alone do not start any of this but the first part. A hundred stalled pods look the same, and they must time out as usual.
+
+| Run | Coverage | `busy` | Most connections in accept queues |
+| --- | --- | --- | --- |
+| Before | 20% | 0 | 129,715 |
+| First version | 85% | 69% | 1,113 |
+| Before, without garbage collection in the simulator | 23% | 0 | |
+| First version, likewise | 93% | 73% | 2,638 |
+| Also with the deadline extended in accept queues; TLS, half the rate, 8 busy loops | 90% | 63% | 280 |
+| The same, plain, while the node lacked CPU too and the simulator stalled for 3.7 s | 38% | 33% | 50,445 |
+
+In the runs above 80%, nearly all the loss is whole queries whose seed was requested just as the starvation began. With TLS, 8 of 76,000
+documents were falsely listed as `timeout`, but one was a seed. In the last row, the likely cause is that origins lost all their accepted
+connections, counted as hanging after 5 s, and got the storm again. Unaccepted connections now prolong an overload by up to 20 s, and four unanswered
+probes beside answers on old connections start one.
+
+### Deadlines and admission
+The backlog now waits in the pool, in FIFO order within a priority, and that time extends the deadline. Visiting each waiting request
+every 100 ms cost 2-3 µs per request on a saturated node, so that now happens only once a queue has not been empty for 400 ms.
+
+Admission already refused queries while a quarter of the running ones were past their timeout. With these extensions, one slow provider
+could have caused that, so such queries are subtracted. The mean wait in the pools was rejected as a signal for the same reason.
+`PoolBacklog` instead requires a backlog at most of the origins that the operator has named, and that responding ones hold most connections.
+
+### What remains
+- A server that is silent for a whole timeout before its first late response cannot be told from one that hangs.
+- A deployment with one provider, or only wildcard hosts, gets the limits and the extensions but no `busy`.
+- A provider that has over half of the named origins counts as several.
+- A request that waits inside an HTTP/2 server still uses up its query's time.

@@ -114,6 +114,10 @@ final class NodeMetrics implements AutoCloseable {
                 "Documents requested from this owner and not yet returned",
                 podFetcher::getOpenDocumentCount);
         addGauge("ltq.fetch.open.connections", "Connections to pods", podFetcher::getConnectionCount);
+        addGauge(
+                "ltq.fetch.widespread.backlog",
+                "1 while requests wait for connections at most providers, which stops admission",
+                () -> podFetcher.hasWidespreadBacklog() ? 1 : 0);
         addGauge("ltq.fetch.cache.bytes", "Size of the response cache", podFetcher::getCacheBytes);
         addGauge("ltq.peer.open.connections", "Connections to other nodes", clusterFetcher::getConnectionCount);
         addGauge(

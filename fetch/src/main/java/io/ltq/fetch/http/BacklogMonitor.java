@@ -14,6 +14,8 @@ import java.util.Set;
  */
 final class BacklogMonitor {
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    /** A visit costs several cache misses per exchange, so it is rarer while no timeout can be due. */
+    private static final long EXCHANGE_REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
     /** A burst does not keep a queue non-empty for this long. */
     private static final long SUSTAINED_BACKLOG_NANOS = SECONDS.toNanos(1);
     /** Extended deadlines let a backlog grow. One that admission ignores must not take the memory that other origins need. */
@@ -44,8 +46,7 @@ final class BacklogMonitor {
     }
 
     void reviewPoolsIfDue(long nowNanos) {
-        long intervalNanos = nowNanos - lastReviewNanos;
-        if (intervalNanos < REVIEW_INTERVAL_NANOS) {
+        if (nowNanos - lastReviewNanos < REVIEW_INTERVAL_NANOS) {
             return;
         }
         lastReviewNanos = nowNanos;
@@ -57,18 +58,27 @@ final class BacklogMonitor {
                 ? waitingCount
                 : MAX_UNREGULATED_WAITING_COUNT / monitoredPools.size();
         for (OriginPool pool : List.copyOf(monitoredPools)) {
-            boolean excused = pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos);
-            long silenceNanos = pool.opener.getSilenceNanos(nowNanos);
-            pool.queue.retainExchanges(exchange -> {
-                if (excused) {
-                    exchange.onPoolDelay(intervalNanos);
-                }
-                return exchange.reviewWait(silenceNanos);
-            });
+            reviewExchanges(
+                    pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
             pool.overload.recordBacklog(nowNanos);
             // The limits of an overloaded origin also change with time alone.
             pool.requestDispatch();
         }
+    }
+
+    private static void reviewExchanges(OriginPool pool, boolean excused, long nowNanos) {
+        long silenceNanos = pool.opener.getSilenceNanos(nowNanos);
+        long intervalNanos = nowNanos - Math.max(pool.lastReviewNanos, pool.backlogStartNanos);
+        if (silenceNanos == 0 && intervalNanos < EXCHANGE_REVIEW_INTERVAL_NANOS) {
+            return;
+        }
+        pool.lastReviewNanos = nowNanos;
+        pool.queue.retainExchanges(exchange -> {
+            if (excused) {
+                exchange.onPoolDelay(intervalNanos);
+            }
+            return exchange.reviewWait(silenceNanos);
+        });
     }
 
     /** Returns false for an origin that holds connections or attempts and does not respond: that wait is its own fault. */

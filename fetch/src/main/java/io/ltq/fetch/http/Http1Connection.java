@@ -2,6 +2,7 @@ package io.ltq.fetch.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.FetchCounter;
 import io.netty.buffer.ByteBuf;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** HTTP/1.1 with keep-alive and without pipelining, under which a stalled pod would delay the others. */
 final class Http1Connection extends Connection {
     private static final int REQUEST_TIMEOUT_STATUS = 408;
+    private static final long MIN_DELAYED_ACK_NANOS = MILLISECONDS.toNanos(35);
     private static final int CRLF = ('\r' << 8) | '\n';
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
 
@@ -170,7 +172,8 @@ final class Http1Connection extends Connection {
      * mode whenever a connection is idle for 40 ms after a response.
      */
     private void delayAcknowledgements() {
-        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+        boolean stillDelaying = reused && client.clock.getNanos() - idleSinceNanos < MIN_DELAYED_ACK_NANOS;
+        if (!stillDelaying && channel instanceof EpollSocketChannel socket && socket.isActive()) {
             socket.config().setTcpQuickAck(false);
         }
     }

@@ -35,6 +35,8 @@ final class OriginPool {
     long backlogStartNanos;
     /** When the newest HTTP/1.1 connection that has had a response was established. */
     long newestAnsweredConnectionNanos = -1;
+    /** When {@link BacklogMonitor} last visited the exchanges. */
+    long lastReviewNanos;
 
     /** The last is used first, so that surplus connections stay idle and expire. */
     private final ConnectionList available = new ConnectionList();
@@ -119,7 +121,7 @@ final class OriginPool {
     }
 
     boolean isResponding(long nowNanos) {
-        return nowNanos < respondingUntilNanos;
+        return nowNanos < respondingUntilNanos || overload.isOverloaded(nowNanos);
     }
 
     /** Records whether {@code connection} can take another request and whether it has none. */

@@ -98,7 +98,8 @@ final class PodExchange implements Exchange {
     @Override
     public void onPoolDelay(long delayNanos) {
         long waitNanos = Math.min(delayNanos, scheduler.clock.getNanos() - startNanos);
-        request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(waitNanos, scheduler.clock.getMonotonicNanos()));
+        request.forEachWaiter(
+                waiter -> waiter.requester.recordPoolDelay(waitNanos, scheduler.clock.getMonotonicNanos()));
     }
 
     /**

@@ -74,6 +74,23 @@ class OverloadControlTest {
         assertThat(control.hasProcessedUntil(firstConnectionId + 2, sentNanos)).isTrue();
         assertThat(control.hasProcessedUntil(firstConnectionId + 4, sentNanos)).isFalse();
         assertThat(control.hasProcessedUntil(firstConnectionId, nowNanos)).isFalse();
+        assertThat(control.isOverloaded(nowNanos + SECONDS.toNanos(10)))
+                .as("while silent")
+                .isTrue();
+        assertThat(control.getAttemptLimit(100, nowNanos + SECONDS.toNanos(30))).isOne();
+    }
+
+    @Test
+    void detectsServerThatAnswersOnlyOnOldConnections() {
+        addConnections(100);
+        for (int probeCount = 0; probeCount < 4; probeCount++) {
+            assertThat(control.isOverloaded(nowNanos)).isFalse();
+            nowNanos += MILLISECONDS.toNanos(700);
+            addConnections(1);
+            runRound(openCount -> 20);
+        }
+
+        assertThat(control.isOverloaded(nowNanos)).isTrue();
     }
 
     @Test
