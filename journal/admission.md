@@ -58,6 +58,8 @@ Each of the first three has a seeded test; the bound on takeovers was chosen by 
 
 ## Hub queries
 
+This was the first throttle. [expensive-queries.md](expensive-queries.md) has its successor, and the present cost estimates.
+
 Three nodes of two cores served 5 homepages a second, and got 51 hub queries with the default budget within one second. The machine's other
 cores were busy. One run per row, except where a range is given.
 
@@ -101,9 +103,6 @@ which averaged 140 ms here: refusing before the signature check lowered only the
 
 ## Known limits
 
-- In a burst of a template that a node has never run, `busy` takes up to 4 s.
-- A burst of large queries that all have different templates is over-admitted.
-- One user's expensive instances of a template raise its estimate for all users.
 - Owners do not learn of an extended deadline. They assume 4 s more, so a throttled or late query gets `pod_rate_limit` at a pod
   that four or more users keep busy for longer.
 - Small clusters pool less. In the model, three nodes give 0.1% `busy` at 73% of their rate limit, and sixty give 0.01% at 98%.

@@ -59,8 +59,6 @@ ran on the remaining cores. The latency of `busy` is in [admission.md](admission
 
 ## Open
 
-- A burst of hub queries makes ordinary queries get `busy`: 6% above, and 7%, 43% and 11% in three runs of
-  `LinkExplosionTest`, against a bound of 0.1%. Which admission limit refuses them was not determined.
 - The hub cases use a budget of 4,000 documents, not the default 50,000.
 - The peer caches (up to 64 MiB and an eighth of the heap) and bodies being decompressed or parsed lie outside those
   budgets. A load that fills every one of them at once has not been tested.

@@ -41,6 +41,7 @@ final class FetchCodec {
     private static final int URGENT_FLAG = 1;
     private static final int NEAR_SEED_FLAG = 1 << 29;
     private static final int BACKGROUND_FLAG = 1 << 30;
+    private static final int BULK_FLAGS = BACKGROUND_FLAG | NEAR_SEED_FLAG;
 
     private String contentType = "";
 
@@ -52,6 +53,7 @@ final class FetchCodec {
                     case NEAR_SEED -> NEAR_SEED_FLAG;
                     case NORMAL -> 0;
                     case BACKGROUND -> BACKGROUND_FLAG;
+                    case BULK -> BULK_FLAGS;
                 };
     }
 
@@ -64,6 +66,7 @@ final class FetchCodec {
             case URGENT_FLAG -> FetchPriority.URGENT;
             case NEAR_SEED_FLAG -> FetchPriority.NEAR_SEED;
             case BACKGROUND_FLAG -> FetchPriority.BACKGROUND;
+            case BULK_FLAGS -> FetchPriority.BULK;
             default -> FetchPriority.NORMAL;
         };
     }

@@ -8,7 +8,14 @@ public enum FetchPriority {
     NEAR_SEED,
     NORMAL,
     /** A document that the rule reaches, but that is not expected to add a row. Only the end waits for it. */
-    BACKGROUND;
+    BACKGROUND,
+
+    /** A background request of a very large query, which is too old to yield to others by its age alone. */
+    BULK;
+
+    public boolean isBackground() {
+        return this == BACKGROUND || this == BULK;
+    }
 
     public boolean isNearSeed() {
         return this == URGENT || this == NEAR_SEED;

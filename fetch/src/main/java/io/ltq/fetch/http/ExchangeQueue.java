@@ -16,7 +16,7 @@ final class ExchangeQueue {
     void addExchange(Exchange exchange, boolean multiplexed) {
         if (exchange.requiresNewConnection()) {
             newConnectionExchanges.addLast(exchange);
-        } else if (!multiplexed && exchange.getPriority() == FetchPriority.BACKGROUND) {
+        } else if (!multiplexed && exchange.getPriority().isBackground()) {
             backgroundExchanges.addLast(exchange);
         } else if (!multiplexed && exchange.getPriority() == FetchPriority.URGENT) {
             exchanges.addFirst(exchange);

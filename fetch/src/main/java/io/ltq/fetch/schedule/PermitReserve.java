@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 
@@ -49,13 +50,21 @@ final class PermitReserve {
     /** Makes the new {@code request} of a background waiter a background request, unless its promotion is due. */
     void classifyRequest(PodRequest request, Waiter waiter) {
         if (waiter.isBackground()) {
-            FetchContext context = waiter.requester.context;
-            long timeoutNanos = context.deadlineNanos() - context.acceptedAtNanos();
-            long ageNanos = clock.getMonotonicNanos() - context.acceptedAtNanos();
-            long remainingNanos = Math.min(MAX_PROMOTION_AGE_NANOS, timeoutNanos / 3) - ageNanos;
+            long remainingNanos = computeNanosToPromotion(waiter);
             request.background = remainingNanos > 0;
             request.promotionNanos = clock.getNanos() + remainingNanos;
         }
+    }
+
+    private long computeNanosToPromotion(Waiter waiter) {
+        FetchContext context = waiter.requester.context;
+        long timeoutNanos = context.deadlineNanos() - context.acceptedAtNanos();
+        long nowNanos = clock.getMonotonicNanos();
+        if (waiter.priority == FetchPriority.BULK) {
+            // The last half of the timeout remains for the requests that have yielded.
+            return Math.min(MAX_PROMOTION_AGE_NANOS, waiter.requester.getDeadlineNanos() - nowNanos - timeoutNanos / 2);
+        }
+        return Math.min(MAX_PROMOTION_AGE_NANOS, timeoutNanos / 3) - (nowNanos - context.acceptedAtNanos());
     }
 
     boolean isActive() {

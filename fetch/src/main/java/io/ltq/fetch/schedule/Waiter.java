@@ -62,7 +62,7 @@ public final class Waiter {
     }
 
     public boolean isBackground() {
-        return priority == FetchPriority.BACKGROUND;
+        return priority.isBackground();
     }
 
     public void setRequestedIri(String iri) {

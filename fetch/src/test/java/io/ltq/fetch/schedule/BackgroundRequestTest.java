@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackgroundRequestTest {
     private static final int RESPONSE_MS = 100;
@@ -34,6 +36,20 @@ class BackgroundRequestTest {
 
         assertThat(foreground).allMatch(demand -> demand.getWaitMs() == RESPONSE_MS);
         assertThat(background).allMatch(Demand::isRead);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BACKGROUND, 3, 10", "BULK, 3, 5", "BULK, 6, 10"})
+    void withholdsPermitsFromBulkRequestsForHalfTheTimeout(
+            FetchPriority priority, int queryAgeSeconds, int expectedReadCount) {
+        causeCollision();
+        pods.priority = priority;
+        pods.queryAgeSeconds = queryAgeSeconds;
+
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/like", 10);
+        pods.runFor(200);
+
+        assertThat(demands).filteredOn(Demand::isRead).hasSize(expectedReadCount);
     }
 
     @Test

@@ -88,6 +88,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     boolean ownedElsewhere;
     int maxNetworkDelayMs;
     int fetchTimeoutMs = 3000;
+    int queryAgeSeconds;
     int maxAgeSeconds = 60;
     FetchPriority priority = FetchPriority.NORMAL;
     long nowMs;
@@ -128,9 +129,15 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     List<Demand> requestDocuments(String user, List<String> paths) {
         List<Demand> demands = paths.stream().map(path -> new Demand()).toList();
         PodCredential bearer = user.startsWith("anonymous") ? null : new PodCredential.Bearer(user);
+        long acceptedAtNanos = getNanos() - SECONDS.toNanos(queryAgeSeconds);
         Requester requester = new Requester(
                 new FetchContext(
-                        user, bearer, getNanos(), getNanos() + SECONDS.toNanos(10), fetchTimeoutMs, maxAgeSeconds),
+                        user,
+                        bearer,
+                        acceptedAtNanos,
+                        acceptedAtNanos + SECONDS.toNanos(10),
+                        fetchTimeoutMs,
+                        maxAgeSeconds),
                 bearer == null ? null : new CredentialRegistry(null, this).prepareCredential(bearer),
                 (requestId, result) -> runAfter(0, () -> {
                     assertThat(demands.get(requestId).result)

@@ -25,6 +25,7 @@ final class RegulatedSession implements FetchSession {
     private final long initialLostNanos;
     private final long sequenceNumber;
     private int requestCount;
+    private int urlCount;
     private boolean isThrottled;
     private boolean isWaiting;
 
@@ -52,6 +53,7 @@ final class RegulatedSession implements FetchSession {
     @Override
     public long reserveSlice(int knownUrlCount) {
         double work = requestCount + QueryCost.WORK_PER_URL * knownUrlCount;
+        urlCount = knownUrlCount;
         isThrottled = isThrottledAtUrlCount.test(knownUrlCount);
         if (isWaiting) {
             throttledNanos += nanoClock.getAsLong() - polledAtNanos;
@@ -71,7 +73,9 @@ final class RegulatedSession implements FetchSession {
     @Override
     public void requestDocument(int requestId, String url, FetchPriority priority) {
         requestCount++;
-        session.requestDocument(requestId, url, isThrottled ? FetchPriority.BACKGROUND : priority);
+        FetchPriority throttledPriority =
+                urlCount > WorkBacklog.MAX_NORMAL_WORK ? FetchPriority.BULK : FetchPriority.BACKGROUND;
+        session.requestDocument(requestId, url, isThrottled ? throttledPriority : priority);
     }
 
     @Override

@@ -17,7 +17,7 @@ class RegulatedSessionTest {
     private final OverloadClock overloadClock = new OverloadClock();
     private long nowNanos;
     private int sentCount;
-    private int backgroundCount;
+    private int bulkCount;
 
     @Test
     void extendsTheDeadlineByTheTimeLostSinceTheSessionOpenedHoweverLong() {
@@ -41,7 +41,7 @@ class RegulatedSessionTest {
         }
 
         assertThat(sentCount).isEqualTo(120 * BATCH_SIZE);
-        assertThat(backgroundCount).isEqualTo(60 * BATCH_SIZE);
+        assertThat(bulkCount).isEqualTo(60 * BATCH_SIZE);
         assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
         assertThat(hubSessions[0].getFaultDelayNanos() + hubSessions[1].getFaultDelayNanos())
                 .isEqualTo(nowNanos);
@@ -91,7 +91,7 @@ class RegulatedSessionTest {
             @Override
             public void requestDocument(int requestId, String url, FetchPriority priority) {
                 sentCount++;
-                backgroundCount += priority == FetchPriority.BACKGROUND ? 1 : 0;
+                bulkCount += priority == FetchPriority.BULK ? 1 : 0;
             }
 
             @Override
