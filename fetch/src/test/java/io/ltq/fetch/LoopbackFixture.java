@@ -118,7 +118,8 @@ abstract class LoopbackFixture {
                 .toList();
         long nowNanos = System.nanoTime();
         FetchContext context = new FetchContext(
-                "user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60, predicates);
+                        "user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60)
+                .withPredicates(predicates);
         FetchSession session = getFetcher()
                 .openSession(
                         context, (requestId, result) -> results.get(requestId).complete(result));

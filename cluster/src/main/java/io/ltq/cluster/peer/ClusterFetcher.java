@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     private final TransportContext context;
-    private final LocalFetcher localFetcher;
+    private final ReplayingFetcher localFetcher;
     private final Cache<ByteBuffer, byte[]> largeBodies = BodyDownloader.createCache();
     private final RequestRouter router;
     private final PeerNetwork<FetchEndpoint> network;
@@ -37,7 +37,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             PeerConfig config, TransportContext context, LocalFetcher localFetcher, EventLoopGroup eventLoops)
             throws IOException {
         this.context = context;
-        this.localFetcher = localFetcher;
+        this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time());
         this.router = new RequestRouter(context, this::findSender);
         this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
     }

@@ -99,16 +99,20 @@ final class FetchCodec {
         output.writeLong(context.acceptedAtNanos() - nowNanos);
         output.writeLong(context.deadlineNanos() + faultDelayNanos - nowNanos);
         output.writeInt(context.fetchTimeoutMs()).writeInt(context.maxAgeSeconds());
+        output.writeLong(context.queryHash());
     }
 
-    static FetchContext readContext(ByteBuf input, long nowNanos) {
+    /** Reads a context that ends at {@code endIndex}. Its last field is optional. */
+    static FetchContext readContext(ByteBuf input, int endIndex, @Nullable PredicateSet predicates, long nowNanos) {
         return new FetchContext(
                 Frames.readString(input),
                 input.readBoolean() ? Frames.readJson(input, PodCredential.class) : null,
                 nowNanos + input.readLong(),
                 nowNanos + input.readLong(),
                 input.readInt(),
-                input.readInt());
+                input.readInt(),
+                predicates,
+                input.readerIndex() < endIndex ? input.readLong() : FetchContext.NO_QUERY_HASH);
     }
 
     void writeResult(ByteBuf output, FetchResult result, long acceptedAtNanos) {
@@ -130,11 +134,18 @@ final class FetchCodec {
         }
     }
 
-    FetchResult readResult(ByteBuf input, long acceptedAtNanos, @Nullable PredicateSet predicates) {
+    /** Makes the next document state its content type, so that a reader can start there. */
+    void resetContentType() {
+        contentType = "";
+    }
+
+    /** The result of a closed session, whose {@code context} is null, must be read too, since the codec has state. */
+    FetchResult readResult(ByteBuf input, @Nullable FetchContext context) {
+        long acceptedAtNanos = context == null ? 0 : context.acceptedAtNanos();
         byte kind = input.readByte();
         return switch (kind) {
             case FETCHED -> readDocument(input, acceptedAtNanos, null);
-            case PROJECTED -> readDocument(input, acceptedAtNanos, predicates);
+            case PROJECTED -> readDocument(input, acceptedAtNanos, context == null ? null : context.predicates());
             case REDIRECTED -> new Redirected(Frames.readString(input));
             case DENIED -> new Denied(input.readShort());
             case ABSENT -> new Absent(input.readShort());

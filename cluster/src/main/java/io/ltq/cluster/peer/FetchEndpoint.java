@@ -37,7 +37,13 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
     }
 
     @Override
+    public void onBatchSent(ByteBuf batch) {
+        server.recordResults(batch);
+    }
+
+    @Override
     public void onTick() {
+        server.trimHistory();
         server.reportOccupancy();
         server.reportFaultDelays();
         sender.recordStallDelay();

@@ -6,7 +6,6 @@ import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
@@ -61,7 +60,7 @@ final class RequestSender {
         this.context = context;
         this.router = router;
         this.bodyDownloader = bodyDownloader;
-        this.window = new RequestWindow(countExecutors(context));
+        this.window = new RequestWindow(context.countPeers());
         this.lastTickNanos = context.time().getNanos();
     }
 
@@ -170,7 +169,7 @@ final class RequestSender {
     }
 
     void readOccupancy(ByteBuf input) {
-        window.updateSize(input.readLong(), countExecutors(context));
+        window.updateSize(input.readLong(), context.countPeers());
     }
 
     void sendQueuedRequests() {
@@ -204,13 +203,8 @@ final class RequestSender {
         return sessions;
     }
 
-    /** The result of a closed session is decoded too, since the codec has state. */
     private FetchResult decodeResult(ByteBuf input, @Nullable ClusterSession session) {
-        if (session == null) {
-            return codec.readResult(input, 0, null);
-        }
-        FetchContext fetchContext = session.getContext();
-        return codec.readResult(input, fetchContext.acceptedAtNanos(), fetchContext.predicates());
+        return codec.readResult(input, session == null ? null : session.getContext());
     }
 
     private void completeRequest(ClusterSession session, int slot, FetchResult result) {
@@ -248,10 +242,6 @@ final class RequestSender {
             requests.forEach(request -> sessions.add(request.session));
         }
         context.counters().addCount(PeerCounter.REQUESTS_SENT, requests.size());
-    }
-
-    private static int countExecutors(TransportContext context) {
-        return Math.max(1, context.membership().getMembers().size() - 1);
     }
 
     private static void writeRequest(ByteBuf output, OpenRequest request) {

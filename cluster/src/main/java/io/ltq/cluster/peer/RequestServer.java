@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import com.google.common.collect.Maps;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
@@ -27,7 +28,8 @@ final class RequestServer {
 
     private final PeerConnection connection;
     private final TransportContext context;
-    private final LocalFetcher localFetcher;
+    private final ReplayingFetcher localFetcher;
+    private final ResultHistory history;
     private final FetchCodec codec = new FetchCodec();
     private final Long2ObjectMap<ServedSession> sessions = new Long2ObjectOpenHashMap<>();
     private final List<ServedSession> unflushedSessions = new ArrayList<>();
@@ -38,10 +40,23 @@ final class RequestServer {
     private long nextBodyId;
     private @Nullable PredicateSet nextPredicates;
 
-    RequestServer(PeerConnection connection, TransportContext context, LocalFetcher localFetcher) {
+    RequestServer(PeerConnection connection, TransportContext context, ReplayingFetcher localFetcher) {
         this.connection = connection;
         this.context = context;
         this.localFetcher = localFetcher;
+        this.history = new ResultHistory(context);
+    }
+
+    void recordResults(ByteBuf batch) {
+        history.recordResults(batch);
+    }
+
+    /** Drops the oldest part of the history, and marks a point from which it can be decoded after a later call. */
+    void trimHistory() {
+        history.trimHistory();
+        if (!sessions.isEmpty()) {
+            connection.sendMessage(output -> codec.resetContentType(), false);
+        }
     }
 
     void readPredicates(ByteBuf input) {
@@ -49,15 +64,15 @@ final class RequestServer {
     }
 
     void readOpenSession(ByteBuf input) {
+        int endIndex = Frames.getEndIndex(input, input.readerIndex() - Frames.HEADER_BYTES);
         long sessionId = input.readLong();
-        sessions.put(
-                sessionId,
-                new ServedSession(
-                        sessionId,
-                        FetchCodec.readContext(input, context.time().getNanos()).withPredicates(nextPredicates)));
+        FetchContext fetchContext = FetchCodec.readContext(
+                input, endIndex, nextPredicates, context.time().getNanos());
+        sessions.put(sessionId, new ServedSession(sessionId, fetchContext));
     }
 
     void readRequest(ByteBuf input) {
+        history.recordRequest(input);
         ServedSession session = sessions.get(input.readLong());
         int requestNumber = input.readInt();
         session.localSession.requestDocument(
@@ -126,14 +141,20 @@ final class RequestServer {
         }
     }
 
+    /** Ends the sessions of a lost connection, and retains their results for a takeover of their queries. */
     void closeSessions() {
         sessions.values().forEach(session -> session.localSession.close());
+        history.decodeResults(Maps.transformValues(sessions, session -> session.fetchContext))
+                .forEach((sessionId, results) ->
+                        localFetcher.retainResults(sessions.get(sessionId.longValue()).fetchContext, results));
+        history.clearHistory();
         sessions.clear();
         announcedBodies.clear();
     }
 
     private final class ServedSession {
         private final long id;
+        private final FetchContext fetchContext;
         private final long acceptedAtNanos;
         private final FetchSession localSession;
         private int unflushedRequestCount;
@@ -141,6 +162,7 @@ final class RequestServer {
 
         ServedSession(long id, FetchContext fetchContext) {
             this.id = id;
+            this.fetchContext = fetchContext;
             this.acceptedAtNanos = fetchContext.acceptedAtNanos();
             this.localSession = localFetcher.openSession(fetchContext, this::queueResult, this::queueReturn);
         }
@@ -166,6 +188,8 @@ final class RequestServer {
                 startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
                 output.writeLong(bodyId).writeInt(document.body().length);
                 codec.writeResult(output, document.withBody(NO_BODY, null), acceptedAtNanos);
+                // The history omits this frame.
+                codec.resetContentType();
             } else {
                 startIndex = beginReply(output, Frames.RESULT, requestNumber);
                 codec.writeResult(output, result, acceptedAtNanos);

@@ -375,7 +375,8 @@ class ClusterFetcherTest {
     private FetchSession openSession(int maxAgeSeconds, PredicateSet predicates) {
         long nowNanos = executor.getNanos();
         FetchContext context = new FetchContext(
-                "user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds, predicates);
+                        "user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds)
+                .withPredicates(predicates);
         return executor.fetcher.openSession(context, (requestId, result) -> {
             resultOrder.add(requestId);
             results.put(requestId, result);

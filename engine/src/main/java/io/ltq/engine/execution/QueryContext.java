@@ -17,13 +17,15 @@ record QueryContext(
         QueryRequest request = query.getRequest();
         long startedAtNanos = timings.getStartedAtNanos();
         return new FetchContext(
-                Objects.requireNonNullElse(
-                        caller.user(), "anonymous " + state.getAccepted().id()),
-                caller.credential(),
-                startedAtNanos,
-                startedAtNanos + getTimeoutNanos(),
-                request.fetchTimeoutMs(),
-                request.maxAgeSeconds());
+                        Objects.requireNonNullElse(
+                                caller.user(),
+                                "anonymous " + state.getAccepted().id()),
+                        caller.credential(),
+                        startedAtNanos,
+                        startedAtNanos + getTimeoutNanos(),
+                        request.fetchTimeoutMs(),
+                        request.maxAgeSeconds())
+                .withQueryId(state.getAccepted().id());
     }
 
     long getTimeoutNanos() {

@@ -1,7 +1,10 @@
 package io.ltq.engine.spi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.PodCredential;
 import io.ltq.engine.rdf.PredicateSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedAtNanos a response whose request was sent after this time is fresh enough whatever its headers say
  * @param deadlineNanos when the query expects to stop waiting; a hint for shedding, never a reason to drop a request
  * @param predicates the only predicates that the query uses; null if it needs whole bodies
+ * @param queryHash a hash of the query id, by which a fetcher recognizes the query after a takeover
  */
 public record FetchContext(
         String user,
@@ -20,7 +24,11 @@ public record FetchContext(
         long deadlineNanos,
         int fetchTimeoutMs,
         int maxAgeSeconds,
-        @Nullable PredicateSet predicates) {
+        @Nullable PredicateSet predicates,
+        long queryHash) {
+    /** The {@link #queryHash} of a session that no other continues. */
+    public static final long NO_QUERY_HASH = 0;
+
     /** Creates the context of a query that needs whole bodies. */
     public FetchContext(
             String user,
@@ -29,11 +37,24 @@ public record FetchContext(
             long deadlineNanos,
             int fetchTimeoutMs,
             int maxAgeSeconds) {
-        this(user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, null);
+        this(user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, null, NO_QUERY_HASH);
     }
 
     public FetchContext withPredicates(@Nullable PredicateSet newPredicates) {
         return new FetchContext(
-                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, newPredicates);
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                newPredicates,
+                queryHash);
+    }
+
+    public FetchContext withQueryId(String queryId) {
+        long hash = UUID.nameUUIDFromBytes(queryId.getBytes(UTF_8)).getLeastSignificantBits();
+        return new FetchContext(
+                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, predicates, hash);
     }
 }

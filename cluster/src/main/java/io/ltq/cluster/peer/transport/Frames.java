@@ -6,6 +6,7 @@ import io.ltq.api.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CodecException;
 import java.io.IOException;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The peer protocol's frames: a 32-bit length, a type byte and a payload. A reader skips unknown types and trailing
@@ -13,6 +14,9 @@ import java.io.IOException;
  */
 public final class Frames {
     static final int PROTOCOL_VERSION = 1;
+
+    /** The size of a frame's length and type. */
+    public static final int HEADER_BYTES = Integer.BYTES + 1;
 
     /** Both directions, first: protocol version, member. */
     static final byte HELLO = 0;
@@ -23,7 +27,7 @@ public final class Frames {
     /** Both directions, last in a batch that has room for it: the sender's monotonic clock. */
     static final byte TIMESTAMP = 32;
 
-    /** To the owner: session id, context. */
+    /** To the owner: session id, context, query hash. */
     public static final byte OPEN_SESSION = 2;
 
     /** To the owner: session id, request number, URL. */
@@ -76,6 +80,21 @@ public final class Frames {
 
     public static void endFrame(ByteBuf output, int startIndex) {
         output.setInt(startIndex, output.writerIndex() - startIndex - Integer.BYTES);
+    }
+
+    public static byte getType(ByteBuf buffer, int startIndex) {
+        return buffer.getByte(startIndex + Integer.BYTES);
+    }
+
+    public static int getEndIndex(ByteBuf buffer, int startIndex) {
+        return startIndex + Integer.BYTES + buffer.getInt(startIndex);
+    }
+
+    /** Passes {@code frames} and the start index of each of its readable frames to {@code consumer}. */
+    public static void forEachFrame(ByteBuf frames, ObjIntConsumer<ByteBuf> consumer) {
+        for (int index = frames.readerIndex(); index < frames.writerIndex(); index = getEndIndex(frames, index)) {
+            consumer.accept(frames, index);
+        }
     }
 
     /** Writes a frame whose payload consists of {@code values}. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Collects messages from any thread and writes them in batches on the channel's event loop. The sending thread encodes
@@ -24,11 +25,12 @@ final class OutboundQueue {
     /** A buffer with less room than this is complete, so that an ordinary document does not make it grow. */
     private static final int MIN_FREE_BYTES = 4 * 1024;
 
-    private static final int TIMESTAMP_FRAME_BYTES = Integer.BYTES + 1 + Long.BYTES;
+    private static final int TIMESTAMP_FRAME_BYTES = Frames.HEADER_BYTES + Long.BYTES;
 
     private final Channel channel;
     private final TransportContext context;
     private final FlushInterval flushInterval;
+    private final Consumer<ByteBuf> batchListener;
 
     // Guarded by this.
     private final FlushTask immediateFlush = new FlushTask();
@@ -39,10 +41,12 @@ final class OutboundQueue {
     private int encodedMessageCount;
     private boolean closed;
 
-    OutboundQueue(Channel channel, TransportContext context, FlushInterval flushInterval) {
+    OutboundQueue(
+            Channel channel, TransportContext context, FlushInterval flushInterval, Consumer<ByteBuf> batchListener) {
         this.channel = channel;
         this.context = context;
         this.flushInterval = flushInterval;
+        this.batchListener = batchListener;
     }
 
     synchronized void addMessage(OutboundMessage message, boolean urgent) {
@@ -134,6 +138,7 @@ final class OutboundQueue {
     private void writeBatch(List<ByteBuf> batch) {
         for (ByteBuf buffer : batch) {
             context.counters().addCount(PeerCounter.BYTES_SENT, buffer.readableBytes());
+            batchListener.accept(buffer);
             channel.write(buffer, channel.voidPromise());
         }
         channel.flush();

@@ -52,7 +52,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
             BiFunction<Member, PeerConnection, PeerHandler> handlerFactory) {
         this.channel = channel;
         this.context = context;
-        this.outbound = new OutboundQueue(channel, context, flushInterval);
+        this.outbound = new OutboundQueue(channel, context, flushInterval, this::onBatchSent);
         this.handlerFactory = handlerFactory;
     }
 
@@ -146,6 +146,12 @@ public final class PeerConnection extends ByteToMessageDecoder {
             pathDelay.recordBatch(input.readLong(), context.time().getNanos());
         } else {
             handler.onFrame(type, input);
+        }
+    }
+
+    private void onBatchSent(ByteBuf batch) {
+        if (handler != null) {
+            handler.onBatchSent(batch);
         }
     }
 

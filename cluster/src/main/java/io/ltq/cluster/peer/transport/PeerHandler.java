@@ -10,6 +10,9 @@ public interface PeerHandler {
     /** Follows the last frame of a batch. */
     void onBatchEnd();
 
+    /** Receives whole frames just before they are written. It must not modify or retain {@code batch}. */
+    void onBatchSent(ByteBuf batch);
+
     /** Runs once per {@link PeerConnection#TICK_INTERVAL}. */
     void onTick();
 

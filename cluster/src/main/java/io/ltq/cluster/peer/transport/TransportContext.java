@@ -10,4 +10,9 @@ import java.util.function.Supplier;
  * @param loadSupplier returns this node's load report, which is opaque to the transport; called on any thread
  */
 public record TransportContext(
-        Membership membership, Supplier<byte[]> loadSupplier, PeerCounters counters, TimeSource time) {}
+        Membership membership, Supplier<byte[]> loadSupplier, PeerCounters counters, TimeSource time) {
+    /** Returns the number of other members, and at least 1, so that a limit can be divided among them. */
+    public int countPeers() {
+        return Math.max(1, membership.getMembers().size() - 1);
+    }
+}

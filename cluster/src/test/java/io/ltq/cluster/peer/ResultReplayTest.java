@@ -1,0 +1,158 @@
+package io.ltq.cluster.peer;
+
+import static io.ltq.cluster.peer.PeerTestCluster.ORIGIN;
+import static io.ltq.cluster.peer.PeerTestCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.api.Access;
+import io.ltq.api.PodCredential;
+import io.ltq.api.Reason;
+import io.ltq.cluster.peer.PeerTestCluster.Node;
+import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.FetchSession;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An executor is lost, and another node asks the owner for the same documents. */
+class ResultReplayTest {
+    private static final PredicateSet PREDICATES = PredicateSet.of(List.of("urn:like".getBytes(UTF_8)));
+    private static final FetchResult FETCHED_AGAIN = new FetchResult.Absent(410);
+
+    private final PeerTestCluster cluster = new PeerTestCluster();
+    private final ScriptedFetcher ownerPods = new ScriptedFetcher();
+    private Node executor;
+    private Node owner;
+    private Node successor;
+
+    @BeforeEach
+    void startNodes() throws IOException {
+        PeerConfig config = new PeerConfig("127.0.0.1", 0, null, PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL);
+        executor = cluster.startNode(config, new ScriptedFetcher(), 1);
+        owner = cluster.startNode(config, ownerPods, 1);
+        successor = cluster.startNode(config, new ScriptedFetcher(), 1);
+        cluster.connectNodes();
+        cluster.setOwners(shard -> owner.getSelf());
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void replaysResultsToRemoteAndLocalSuccessor() {
+        List<FetchResult> expected = List.of(
+                createDocument("text/turtle", 10).withBody(new byte[] {1, 2}, PREDICATES),
+                createDocument("text/turtle", BodyDownloader.CHUNK_BYTES),
+                createDocument("application/ld+json", 30),
+                new FetchResult.Redirected(ORIGIN + "/pod/target"),
+                new FetchResult.Missed(Reason.TIMEOUT, 0));
+        fetchAndLoseExecutor(createContext(executor, "user", "token").withQueryId("query"), expected);
+
+        for (Node node : List.of(successor, owner)) {
+            assertThat(fetchDocuments(node, createContext(node, "user", "token").withQueryId("query"), expected.size()))
+                    .usingRecursiveComparison()
+                    .ignoringFields("sentAtNanos")
+                    .isEqualTo(expected);
+        }
+        assertThat(owner.fetcher.getCount(PeerCounter.RESULTS_REPLAYED)).isEqualTo(2L * expected.size());
+    }
+
+    @Test
+    void replayedDocumentNeverLooksFresher() {
+        Fetched document = createDocument("text/turtle", 10);
+        fetchAndLoseExecutor(createContext(executor, "user", "token").withQueryId("query"), List.of(document));
+
+        FetchContext context = createContext(successor, "user", "token").withQueryId("query");
+        Fetched replayed = (Fetched) fetchDocuments(successor, context, 1).get(0);
+
+        assertThat(replayed.sentAtNanos() - successor.clockOffsetNanos)
+                .isLessThanOrEqualTo(document.sentAtNanos() - owner.clockOffsetNanos);
+    }
+
+    @Test
+    void replaysNothingToAnotherQueryUserCredentialOrPredicateSet() {
+        fetchAndLoseExecutor(
+                createContext(executor, "user", "token").withQueryId("query"),
+                List.of(createDocument("text/turtle", 10)));
+
+        assertThat(List.of(
+                        createContext(successor, "user", "token").withQueryId("other"),
+                        createContext(successor, "other", "token").withQueryId("query"),
+                        createContext(successor, "user", "other").withQueryId("query"),
+                        createContext(successor, "user", null).withQueryId("query"),
+                        createContext(successor, "user", "token")
+                                .withQueryId("query")
+                                .withPredicates(null)))
+                .allSatisfy(context ->
+                        assertThat(fetchDocuments(successor, context, 1)).containsExactly(FETCHED_AGAIN));
+    }
+
+    @Test
+    void replaysNothingBetweenSessionsWithoutQueryId() {
+        fetchAndLoseExecutor(createContext(executor, "user", "token"), List.of(createDocument("text/turtle", 10)));
+
+        assertThat(fetchDocuments(successor, createContext(successor, "user", "token"), 1))
+                .containsExactly(FETCHED_AGAIN);
+    }
+
+    @Test
+    void fetchesLargeAndShedDocumentsAgain() {
+        List<FetchResult> results = List.of(
+                createDocument("text/turtle", 10),
+                new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0),
+                createDocument("application/ld+json", BodyDownloader.CHUNK_BYTES + 1),
+                createDocument("application/ld+json", 10));
+        fetchAndLoseExecutor(createContext(executor, "user", "token").withQueryId("query"), results);
+
+        List<FetchResult> actual = fetchDocuments(
+                successor, createContext(successor, "user", "token").withQueryId("query"), results.size());
+
+        assertThat(actual.subList(1, 3)).containsOnly(FETCHED_AGAIN);
+        assertThat(((Fetched) actual.get(3)).contentType()).isEqualTo("application/ld+json");
+    }
+
+    private void fetchAndLoseExecutor(FetchContext context, List<FetchResult> results) {
+        ownerPods.requestHandler = request -> request.complete(results.get(FetchCodec.toSlot(request.id())));
+        fetchDocuments(executor, context, results.size());
+        ownerPods.requestHandler = request -> request.complete(FETCHED_AGAIN);
+        executor.fetcher.close();
+        await().atMost(TIMEOUT).until(() -> ownerPods.openSessionCount.get() == 0);
+        // The task that closed the session also retains its results.
+        owner.eventLoops.submit(() -> {}).syncUninterruptibly();
+    }
+
+    /** Leaves the session open. */
+    private static List<FetchResult> fetchDocuments(Node node, FetchContext context, int documentCount) {
+        Map<Integer, FetchResult> results = new ConcurrentSkipListMap<>();
+        FetchSession session = node.fetcher.openSession(context, results::put);
+        for (int index = 0; index < documentCount; index++) {
+            session.requestDocument(index, ORIGIN + "/pod/" + index, FetchPriority.NORMAL);
+        }
+        session.flushRequests();
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).until(() -> results.size() == documentCount);
+        return List.copyOf(results.values());
+    }
+
+    private static FetchContext createContext(Node node, String user, String token) {
+        PodCredential credential = token == null ? null : new PodCredential.Bearer(token);
+        return new FetchContext(user, credential, node.getNanos(), node.getNanos() + TIMEOUT.toNanos(), 3000, 60)
+                .withPredicates(PREDICATES);
+    }
+
+    private Fetched createDocument(String contentType, int length) {
+        return new Fetched(new byte[length], contentType, new byte[32], Access.CREDENTIALED, 42, owner.getNanos(), 0);
+    }
+}
