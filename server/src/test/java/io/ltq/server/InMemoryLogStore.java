@@ -54,11 +54,6 @@ final class InMemoryLogStore implements QueryLogStore {
     }
 
     @Override
-    public CompletableFuture<List<byte[]>> readRecords(String queryId) {
-        return accessLog(queryId, log -> List.copyOf(log.records));
-    }
-
-    @Override
     public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
         return accessLog(queryId, log -> {
             log.fenced |= log.writer.equals(writer);

@@ -1,5 +1,6 @@
 package io.ltq.cluster.log;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import io.ltq.api.ErrorCode;
@@ -160,8 +161,9 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 () -> claims.findClaim(QueryId.parseId(queryId)).writer());
     }
 
-    @Override
-    public CompletableFuture<List<byte[]>> readRecords(String queryId) {
+    /** Reads the records known to be durable, without disturbing the writer. The newest ones may be missing. */
+    @VisibleForTesting
+    CompletableFuture<List<byte[]>> readRecords(String queryId) {
         return executors.submitRead(() ->
                 reader.readRecords(claims.findClaim(QueryId.parseId(queryId)).location()));
     }
@@ -181,7 +183,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         if (!claim.writer().equals(writer)) {
             throw createClaimConflict();
         }
-        boolean isOwnLog = writer.nodeId().equals(config.nodeId()) && writer.incarnation() == config.incarnation();
+        boolean isOwnLog = writer.isProcess(config.nodeId(), config.incarnation());
         LogContent content = reader.recoverRecords(claim.location(), isOwnLog);
         return new RecoveredLog(content.records(), clusterClock.measureAge(content.timestampMillis()));
     }

@@ -23,15 +23,16 @@ public interface QueryLogStore {
     record RecoveredLog(List<byte[]> records, Duration age) {}
 
     /** The process that last had the right to write a log; {@code generation} counts the claims so far. */
-    record LogWriter(String nodeId, long incarnation, int generation) {}
+    record LogWriter(String nodeId, long incarnation, int generation) {
+        public boolean isProcess(String processNodeId, long processIncarnation) {
+            return nodeId.equals(processNodeId) && incarnation == processIncarnation;
+        }
+    }
 
     /** Creates the empty log of a new query, whose URL-safe id contains 128 random bits. */
     CompletableFuture<WritableLog> createLog();
 
     CompletableFuture<LogWriter> findWriter(String queryId);
-
-    /** Reads the records known to be durable, without disturbing the writer. The newest ones may be missing. */
-    CompletableFuture<List<byte[]>> readRecords(String queryId);
 
     /**
      * Stops {@code writer} from appending and reads all the records up to then. Unless the writer has closed this log,

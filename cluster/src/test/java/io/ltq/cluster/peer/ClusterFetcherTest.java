@@ -157,6 +157,27 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void pausedOwnerDelaysOnlySessionsThatAskIt() throws Exception {
+        startNodes(null);
+        FetchSession earlier = openSession(60);
+        FetchSession later = openSession(60);
+        sendRequest(earlier);
+        ownerPods.takeRequest();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        try {
+            owner.eventLoops.execute(resumed::join);
+            waitUntil(() -> earlier.getFaultDelayNanos() > 0);
+            assertThat(later.getFaultDelayNanos()).isZero();
+
+            sendRequest(later);
+
+            waitUntil(() -> later.getFaultDelayNanos() > 0);
+        } finally {
+            resumed.complete(null);
+        }
+    }
+
+    @Test
     void returnedRequestFollowsOwnershipBetweenRemoteAndLocal() throws Exception {
         startNodes(null);
         int requestId = sendRequest(openSession(60));

@@ -29,6 +29,15 @@ final class DocumentScanner {
         turtleParser.clearPredicateCache();
     }
 
+    /** Returns whether bodies of {@code documentContentType} go to {@link TurtleParser} instead of a slower parser. */
+    boolean usesTurtleParser(String documentContentType) {
+        try {
+            return isTurtleSubset(selectSyntax(documentContentType));
+        } catch (ParseAbortedException e) {
+            return false;
+        }
+    }
+
     /** Appends the sink's numbers for each kept triple to {@code triples}, or nothing unless the whole body parses. */
     ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
         int initialSize = triples.size();
@@ -39,7 +48,7 @@ final class DocumentScanner {
                     ? document.body()
                     : new String(document.body(), charset).getBytes(UTF_8);
             collector.startDocument(document, triples);
-            if (documentSyntax == RdfSyntax.TURTLE || documentSyntax == RdfSyntax.N_TRIPLES) {
+            if (isTurtleSubset(documentSyntax)) {
                 turtleParser.parseBody(document.url(), body);
             } else {
                 new JenaParser(collector, contexts, documentSyntax).parseBody(document.url(), body);
@@ -61,6 +70,10 @@ final class DocumentScanner {
             throw new ParseAbortedException(new ParseResult.Malformed("not an RDF media type: " + contentType));
         }
         return syntax;
+    }
+
+    private static boolean isTurtleSubset(RdfSyntax syntax) {
+        return syntax == RdfSyntax.TURTLE || syntax == RdfSyntax.N_TRIPLES;
     }
 
     private static Charset parseCharset(String contentType) {

@@ -22,7 +22,6 @@ public final class TripleBlockWriter {
     private final IntArrayList triples = new IntArrayList();
     private final DocumentScanner scanner = new DocumentScanner(new BlockSink());
     private PredicateSet predicates = PredicateSet.of(List.of());
-    private String lastAcceptedContentType = RdfSyntax.TURTLE.getMediaType();
 
     /**
      * Returns the block of the triples of {@code document} that have one of {@code keptPredicates}. Returns null if the
@@ -31,7 +30,7 @@ public final class TripleBlockWriter {
     public byte @Nullable [] writeBlock(SourceDocument document, PredicateSet keptPredicates) {
         if (document.body().length >= IndexedDocument.MIN_BODY_BYTES
                 || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT
-                || !isTurtle(document.contentType())) {
+                || !scanner.usesTurtleParser(document.contentType())) {
             return null;
         }
         if (!keptPredicates.equals(predicates)) {
@@ -62,17 +61,6 @@ public final class TripleBlockWriter {
     private void appendTerm(int role, int term, byte[] url) {
         TripleBlock.appendTerm(
                 role, termBytes.getArray(), termBounds.getInt(term - 1), termBounds.getInt(term), url, block);
-    }
-
-    private boolean isTurtle(String contentType) {
-        if (!contentType.equals(lastAcceptedContentType)) {
-            RdfSyntax syntax = RdfSyntax.findByContentType(contentType);
-            if (syntax != RdfSyntax.TURTLE && syntax != RdfSyntax.N_TRIPLES) {
-                return false;
-            }
-            lastAcceptedContentType = contentType;
-        }
-        return true;
     }
 
     private final class BlockSink implements TermSink {

@@ -120,7 +120,7 @@ public final class QueryDirectory {
     }
 
     private static boolean isSameProcess(Member member, LogWriter writer) {
-        return member.nodeId().equals(writer.nodeId()) && member.incarnation() == writer.incarnation();
+        return writer.isProcess(member.nodeId(), member.incarnation());
     }
 
     private static boolean isOwnedBy(QueryHandle query, Identity identity) {
