@@ -70,7 +70,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         registry = resources.register(new BookieRegistry(store));
         catalog = new LedgerCatalog(store);
         claims = new ClaimStore(store, catalog);
-        clusterClock = new ClusterClock(store, tuning.clock());
+        clusterClock = new ClusterClock(store, tuning.clock()::getNanos);
         LedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
         BookieSecurity security = BookieSecurity.of(config.host(), config.certificates());
 

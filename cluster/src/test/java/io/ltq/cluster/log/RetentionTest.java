@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.maintenance.AssignedLedgers;
+import io.ltq.cluster.log.metadata.ClusterClock;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
 import org.awaitility.Awaitility;
@@ -115,6 +117,20 @@ class RetentionTest extends LogClusterTestBase {
 
         cluster.advanceClusterClock(Duration.ofMinutes(2));
         waitUntil(() -> cluster.findFirstLedger(log.queryId()).isEmpty());
+    }
+
+    @Test
+    void ageGrowsBetweenReadingsOfClusterClockAndNeverExceedsRealTime() throws IOException {
+        cluster.stopNodes("a");
+        AtomicLong nowNanos = new AtomicLong();
+        ClusterClock clock = new ClusterClock(cluster.getMetadata(), nowNanos::get);
+        long earlierTimestamp = clock.createTimestamp();
+        nowNanos.set(Duration.ofMillis(1000).toNanos());
+        clock.synchronizeClock();
+        nowNanos.set(Duration.ofMillis(1900).toNanos());
+
+        assertThat(clock.measureAge(earlierTimestamp)).hasMillis(1900);
+        assertThat(clock.measureAge(clock.createTimestamp())).isZero();
     }
 
     @Test

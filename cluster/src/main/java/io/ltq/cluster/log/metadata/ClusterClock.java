@@ -1,9 +1,9 @@
 package io.ltq.cluster.log.metadata;
 
-import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.zookeeper.CreateMode;
 
 /**
@@ -22,16 +22,16 @@ public final class ClusterClock {
     private record Observation(long clusterMillis, int version, long localStartMillis, long localEndMillis) {}
 
     private final MetadataStore store;
-    private final TimeSource localClock;
+    private final LongSupplier nanoClock;
     private volatile Observation latest;
 
     /** The least known upper bound of cluster time minus local time. That difference never grows. */
     private volatile long maxOffsetMillis;
 
     /** Rewrites the count unchanged, because the time since it was written is unknown to this process. Blocks. */
-    public ClusterClock(MetadataStore store, TimeSource localClock) {
+    public ClusterClock(MetadataStore store, LongSupplier nanoClock) {
         this.store = store;
-        this.localClock = localClock;
+        this.nanoClock = nanoClock;
         Optional<Observation> written = Optional.empty();
         while (written.isEmpty()) {
             written = advanceCount(readCount(), 0);
@@ -47,7 +47,12 @@ public final class ClusterClock {
 
     /** Returns a lower bound of the time since {@code timestampMillis} was created. */
     public Duration measureAge(long timestampMillis) {
-        return Duration.ofMillis(Math.max(0, latest.clusterMillis() - timestampMillis));
+        Observation observation = latest;
+        long observedAgeMillis = observation.clusterMillis() - timestampMillis;
+        // Only a positive age proves that the timestamp was created before the observation.
+        return observedAgeMillis > 0
+                ? Duration.ofMillis(observedAgeMillis + getLocalMillis() - observation.localEndMillis())
+                : Duration.ZERO;
     }
 
     /** Reads the count, and advances it unless another node has done so since the previous call. */
@@ -89,6 +94,6 @@ public final class ClusterClock {
     }
 
     private long getLocalMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(localClock.getNanos());
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
     }
 }
