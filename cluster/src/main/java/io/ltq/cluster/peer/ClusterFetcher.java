@@ -37,7 +37,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             PeerConfig config, TransportContext context, LocalFetcher localFetcher, EventLoopGroup eventLoops)
             throws IOException {
         this.context = context;
-        this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time());
+        this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time()::getNanos);
         this.router = new RequestRouter(context, this::findSender);
         this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
     }

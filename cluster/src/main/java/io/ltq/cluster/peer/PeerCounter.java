@@ -7,7 +7,7 @@ public enum PeerCounter {
     REQUESTS_SENT("Document requests sent to other nodes"),
     REQUESTS_SERVED("Document requests received from other nodes"),
     REQUESTS_REROUTED("Requests routed again because their owner changed or its connection was lost"),
-    RESULTS_REPLAYED("Requests of resumed queries answered with results that their lost executor had received"),
+    RESULTS_REPLAYED("Requests of resumed queries answered with results fetched for their lost executor"),
     HOT_CACHE_HITS("Requests answered from the executor's cache of shareable documents"),
     LARGE_BODIES_TRANSFERRED("Large bodies downloaded from their owners"),
     LARGE_BODIES_REUSED("Large bodies not downloaded because this node had them"),

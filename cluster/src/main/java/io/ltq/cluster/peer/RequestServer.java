@@ -1,6 +1,5 @@
 package io.ltq.cluster.peer;
 
-import com.google.common.collect.Maps;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
@@ -16,11 +15,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of one connection: it passes requests to the local fetcher and queues the results. Its sessions, and
- * the credentials in them, end with the connection. Confined to the connection's event loop, except that any
+ * The owner's side of one connection: it passes requests to the local fetcher and queues the results. If the connection is
+ * lost, its sessions pass to the {@link ReplayingFetcher}. Confined to the connection's event loop, except that any
  * thread encodes results, under the connection's lock.
  */
 final class RequestServer {
@@ -141,15 +142,30 @@ final class RequestServer {
         }
     }
 
-    /** Ends the sessions of a lost connection, and retains their results for a takeover of their queries. */
     void closeSessions() {
-        sessions.values().forEach(session -> session.localSession.close());
-        history.decodeResults(Maps.transformValues(sessions, session -> session.fetchContext))
-                .forEach((sessionId, results) ->
-                        localFetcher.retainResults(sessions.get(sessionId.longValue()).fetchContext, results));
+        // Without a lease this node may be the one that is cut off, and then its timeouts are not the pods' fault.
+        if (!sessions.isEmpty() && context.membership().hasLease()) {
+            retainSessions();
+        }
+        sessions.values().stream()
+                .filter(session -> session.retained == null)
+                .forEach(session -> session.localSession.close());
         history.clearHistory();
         sessions.clear();
         announcedBodies.clear();
+    }
+
+    private void retainSessions() {
+        Map<Long, RetainedSession> sessionsById = sessions.values().stream()
+                .filter(session -> session.fetchContext.queryHash() != FetchContext.NO_QUERY_HASH)
+                .collect(Collectors.toMap(
+                        session -> session.id,
+                        session -> new RetainedSession(session.fetchContext, session.localSession)));
+        history.restoreSessions(sessionsById);
+        sessionsById.forEach((sessionId, retained) -> {
+            localFetcher.retainSession(retained);
+            sessions.get(sessionId.longValue()).retained = retained;
+        });
     }
 
     private final class ServedSession {
@@ -160,6 +176,9 @@ final class RequestServer {
         private int unflushedRequestCount;
         private long reportedDelayNanos;
 
+        /** Receives the results once the connection is lost. */
+        private volatile @Nullable RetainedSession retained;
+
         ServedSession(long id, FetchContext fetchContext) {
             this.id = id;
             this.fetchContext = fetchContext;
@@ -169,6 +188,11 @@ final class RequestServer {
 
         /** Runs on any thread. */
         private void queueResult(int requestNumber, FetchResult result) {
+            RetainedSession receiver = retained;
+            if (receiver != null) {
+                receiver.addResult(requestNumber, result);
+                return;
+            }
             connection.sendMessage(
                     output -> writeResult(output, requestNumber, result),
                     FetchCodec.toPriority(requestNumber) == FetchPriority.URGENT);

@@ -2,12 +2,10 @@ package io.ltq.cluster.peer;
 
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.TransportContext;
-import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -17,8 +15,6 @@ import java.util.Map;
 final class ResultHistory {
     /** The limit for all connections of a node. */
     private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 32;
-
-    private record RequestKey(long sessionId, int requestNumber) {}
 
     private final TransportContext context;
     private final FrameHistory frames;
@@ -46,28 +42,22 @@ final class ResultHistory {
         frames.trimFrames(context.time().getNanos(), MAX_TOTAL_BYTES / context.countPeers());
     }
 
-    /** Returns the results of the sessions in {@code contextsBySession}, by session id and URL. */
-    Map<Long, Map<String, FetchResult>> decodeResults(Map<Long, FetchContext> contextsBySession) {
-        Map<Long, Map<String, FetchResult>> resultsBySession = new HashMap<>();
-        Map<RequestKey, String> urls = new HashMap<>();
+    /** Adds each request and result to its session, if that is among {@code sessionsById}. */
+    void restoreSessions(Map<Long, RetainedSession> sessionsById) {
         FetchCodec codec = new FetchCodec();
         frames.forEachFrame((buffer, startIndex) -> {
             buffer.readerIndex(startIndex + Frames.HEADER_BYTES);
-            RequestKey key = new RequestKey(buffer.readLong(), buffer.readInt());
-            FetchContext fetchContext = contextsBySession.get(key.sessionId());
+            RetainedSession session = sessionsById.get(buffer.readLong());
+            int requestNumber = buffer.readInt();
             if (Frames.getType(buffer, startIndex) == Frames.RESULT) {
-                FetchResult result = codec.readResult(buffer, fetchContext);
-                String url = urls.remove(key);
-                if (url != null && !lacksContentType(result)) {
-                    resultsBySession
-                            .computeIfAbsent(key.sessionId(), unused -> new HashMap<>())
-                            .put(url, result);
+                FetchResult result = codec.readResult(buffer, session == null ? null : session.getContext());
+                if (session != null && !lacksContentType(result)) {
+                    session.addResult(requestNumber, result);
                 }
-            } else if (fetchContext != null) {
-                urls.put(key, Frames.readString(buffer));
+            } else if (session != null) {
+                session.addRequest(requestNumber, Frames.readString(buffer));
             }
         });
-        return resultsBySession;
     }
 
     void clearHistory() {

@@ -64,6 +64,7 @@ final class PeerTestCluster implements AutoCloseable {
         final ClusterFetcher fetcher;
         final Set<Member> reportedMembers = ConcurrentHashMap.newKeySet();
         final long clockOffsetNanos;
+        volatile boolean hasLease = true;
         private final Member self;
 
         private Node(int index, PeerConfig config, LocalFetcher localFetcher, int threadCount) throws IOException {
@@ -96,7 +97,7 @@ final class PeerTestCluster implements AutoCloseable {
 
         @Override
         public boolean hasLease() {
-            return true;
+            return hasLease;
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
+import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,14 +126,74 @@ class ResultReplayTest {
         assertThat(((Fetched) actual.get(3)).contentType()).isEqualTo("application/ld+json");
     }
 
+    @Test
+    void replaysResultThatArrivesAfterTheLoss() throws InterruptedException {
+        FetchSession session = executor.fetcher.openSession(
+                createContext(executor, "user", "token").withQueryId("query"), (requestId, result) -> {});
+        session.requestDocument(0, ORIGIN + "/pod/0", FetchPriority.NORMAL);
+        session.flushRequests();
+        ScriptedFetcher.Request request = ownerPods.takeRequest();
+        loseExecutor();
+        FetchResult timeout = new FetchResult.Missed(Reason.TIMEOUT, 0);
+
+        request.complete(timeout);
+
+        assertThat(fetchDocuments(
+                        successor, createContext(successor, "user", "token").withQueryId("query"), 1))
+                .containsExactly(timeout);
+    }
+
+    @Test
+    void ownerWithoutLeaseRetainsNothing() {
+        owner.hasLease = false;
+        fetchAndLoseExecutor(
+                createContext(executor, "user", "token").withQueryId("query"),
+                List.of(new FetchResult.Missed(Reason.TIMEOUT, 0)));
+
+        assertThat(ownerPods.openSessionCount).hasValue(0);
+        assertThat(fetchDocuments(
+                        successor, createContext(successor, "user", "token").withQueryId("query"), 1))
+                .containsExactly(FETCHED_AGAIN);
+    }
+
+    @Test
+    void continuesSessionWithItsTimeOfAcceptanceUntilRetentionEnds() throws InterruptedException {
+        AtomicLong nowNanos = new AtomicLong();
+        ReplayingFetcher fetcher = new ReplayingFetcher(ownerPods, new PeerCounters(), nowNanos::get);
+        FetchContext original =
+                createContext(owner, "user", "token").withQueryId("query").withAcceptedAtNanos(1);
+        fetcher.retainSession(new RetainedSession(original, ownerPods.openSession(original, null, null)));
+
+        assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
+                .isEqualTo(1);
+        nowNanos.set(ReplayingFetcher.RETENTION.multipliedBy(2).toNanos());
+        assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
+                .isEqualTo(2);
+        await().atMost(TIMEOUT).until(() -> ownerPods.openSessionCount.get() == 0);
+    }
+
+    private long readAcceptedAtNanos(LocalFetcher fetcher, FetchContext context) throws InterruptedException {
+        try (FetchSession session = fetcher.openSession(context, null, null)) {
+            session.requestDocument(0, ORIGIN + "/pod/0", FetchPriority.NORMAL);
+            session.flushRequests();
+            return ownerPods.takeRequest().context().acceptedAtNanos();
+        }
+    }
+
     private void fetchAndLoseExecutor(FetchContext context, List<FetchResult> results) {
         ownerPods.requestHandler = request -> request.complete(results.get(FetchCodec.toSlot(request.id())));
         fetchDocuments(executor, context, results.size());
         ownerPods.requestHandler = request -> request.complete(FETCHED_AGAIN);
+        loseExecutor();
+    }
+
+    private void loseExecutor() {
         executor.fetcher.close();
-        await().atMost(TIMEOUT).until(() -> ownerPods.openSessionCount.get() == 0);
-        // The task that closed the session also retains its results.
-        owner.eventLoops.submit(() -> {}).syncUninterruptibly();
+        await().atMost(TIMEOUT).until(() -> owner.fetcher.getConnectionCount() == 1);
+        // Netty reports a close to the handler in the task after the one that closed the channel.
+        for (int count = 0; count < 2; count++) {
+            owner.eventLoops.submit(() -> {}).syncUninterruptibly();
+        }
     }
 
     /** Leaves the session open. */

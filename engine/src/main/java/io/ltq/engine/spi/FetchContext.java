@@ -52,6 +52,18 @@ public record FetchContext(
                 queryHash);
     }
 
+    public FetchContext withAcceptedAtNanos(long newAcceptedAtNanos) {
+        return new FetchContext(
+                user,
+                credential,
+                newAcceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                predicates,
+                queryHash);
+    }
+
     public FetchContext withQueryId(String queryId) {
         long hash = UUID.nameUUIDFromBytes(queryId.getBytes(UTF_8)).getLeastSignificantBits();
         return new FetchContext(
