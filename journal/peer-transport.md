@@ -83,8 +83,25 @@ priority and then oldest query first, and extends the deadline.
 One of four local nodes shared a core with five busy loops for 42 s, at 16 homepages a second and with `--target-delay 1s` (one run). Sampled every
 4 s, it held at most 88,000 requests while up to 86,000 more waited at executors. All accepted queries ended and the record verified.
 
-Two limits remain. The window bounds the owner but not the number of waiting queries, which is admission's job. And it does not
-tell origins apart: if a hanging provider alone kept 100,000 requests open at one owner, that owner's other requests would queue behind them.
+The window bounds the owner but not the number of waiting queries, which is admission's job.
+
+## Slow pods
+
+That window counted every open request, whatever it waited for. `HeadOfLineBlockingTest` sends 120,000 requests for a hanging
+provider, or for one working pod, to a real owner, and then one for another pod. At 0fb022c that one got no result within 10 s in
+either case. It waited at the executor, where admission counts it as delay.
+
+| Option | Outcome |
+| --- | --- |
+| A window per origin | Needs a counter per request, and isolates neither a pod from its origin nor a provider with an origin per pod |
+| Requests stop counting after 1 s | At a slow owner all requests are that old, so its bound is lost |
+| The owner counts only the requests that no fetch loop has accepted yet | Chosen. A loop limits its intake, so that is where a slow owner's backlog collects. It costs two additions per batch |
+
+Requests that wait for a pod still take memory, so they have a second limit: one per 4 KiB of heap, and at most a million. By
+calculation that is 17 s of all of an owner's requests at 400 homepages a second, which no provider reaches within the default
+deadline. Twenty queries that each send 50,000 requests to one owner's pods do reach it, and other requests then queue as before.
+
+The owner reports one number in the same frame as before, so the two versions work together. The cap of 65,536 per connection is gone.
 
 ## Large bodies
 

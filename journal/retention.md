@@ -23,6 +23,11 @@ it has seen that version, so the cluster writes about once a second. The count c
 an upper bound of it and a reading is a lower bound, so an age errs only toward keeping a result. It loses the duration of one
 write per second, and up to a second whenever a node starts.
 
+An age stood still between two readings of the count, which made it up to a second too low. It now includes the local time since
+the last reading. The rest of the error remains: two nodes know the count only to within its write interval. Exact expiry would need
+that interval to be zero, and rounding the other way would delete results early. The node that ended a query is exact while it has the
+query in memory.
+
 A starting node first rewrites the count unchanged. Otherwise it could stamp a record with a count from before a long outage of
 the coordinators, just before another node adds that whole outage.
 
@@ -40,3 +45,9 @@ did not change.
 Plain zeros would lose data. BookKeeper rewrites its checkpoint file in place; after a crash at that moment it replays the
 journal from the beginning, and stops at the first zero length. The erased range therefore becomes one padding record.
 `RetentionTest` replays such a journal, and searches all files of an idle node for an expired row.
+
+## Claims without an index entry
+
+Version 0.1.0 did not list its claims under their ledger, so the clean-up does not find those that exist at the upgrade. Finding them
+means listing all claims in one reply, which is what broke the connections to the coordinators, and no later version leaves such a
+claim. They stay; their number cannot grow.
