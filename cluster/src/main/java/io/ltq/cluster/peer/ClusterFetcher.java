@@ -3,6 +3,7 @@ package io.ltq.cluster.peer;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.cluster.peer.transport.PeerLoad;

@@ -1,5 +1,8 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.cluster.peer.replay.ReplayingFetcher;
+import io.ltq.cluster.peer.replay.ResultHistory;
+import io.ltq.cluster.peer.replay.RetainedSession;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
@@ -161,7 +164,7 @@ final class RequestServer {
                 .collect(Collectors.toMap(
                         session -> session.id,
                         session -> new RetainedSession(session.fetchContext, session.localSession)));
-        history.restoreSessions(sessionsById);
+        history.restoreSessions(sessionsById, new FetchCodec()::readResult);
         sessionsById.forEach((sessionId, retained) -> {
             localFetcher.retainSession(retained);
             sessions.get(sessionId.longValue()).retained = retained;

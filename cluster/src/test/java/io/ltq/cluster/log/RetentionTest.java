@@ -125,7 +125,7 @@ class RetentionTest extends LogClusterTestBase {
         AtomicLong nowNanos = new AtomicLong();
         ClusterClock clock = new ClusterClock(cluster.getMetadata(), nowNanos::get);
         long earlierTimestamp = clock.createTimestamp();
-        nowNanos.set(Duration.ofMillis(1000).toNanos());
+        nowNanos.set(Duration.ofSeconds(1).toNanos());
         clock.synchronizeClock();
         nowNanos.set(Duration.ofMillis(1900).toNanos());
 

@@ -10,6 +10,8 @@ import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
+import io.ltq.cluster.peer.replay.ReplayingFetcher;
+import io.ltq.cluster.peer.replay.RetainedSession;
 import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;

@@ -1,5 +1,6 @@
 package io.ltq.server.admission;
 
+import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
 import java.util.concurrent.TimeUnit;
@@ -11,13 +12,12 @@ import java.util.function.LongSupplier;
  * of the {@link WorkThrottle} and its requests have background priority. That wait, and the time that the
  * {@link OverloadClock} counts, extend the query's deadline. Confined to the query's thread.
  */
-final class RegulatedSession implements FetchSession {
+final class RegulatedSession extends ForwardingFetchSession {
     /** One reservation covers many small slices. */
     private static final int WORK_PER_RESERVATION = 256;
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final FetchSession session;
     private final IntPredicate isThrottledAtUrlCount;
     private final WorkThrottle throttle;
     private final OverloadClock overloadClock;
@@ -41,7 +41,7 @@ final class RegulatedSession implements FetchSession {
             WorkThrottle throttle,
             OverloadClock overloadClock,
             LongSupplier nanoClock) {
-        this.session = session;
+        super(session);
         this.isThrottledAtUrlCount = isThrottledAtUrlCount;
         this.throttle = throttle;
         this.overloadClock = overloadClock;
@@ -75,28 +75,18 @@ final class RegulatedSession implements FetchSession {
         requestCount++;
         FetchPriority throttledPriority =
                 urlCount > WorkBacklog.MAX_NORMAL_WORK ? FetchPriority.BULK : FetchPriority.BACKGROUND;
-        session.requestDocument(requestId, url, isThrottled ? throttledPriority : priority);
-    }
-
-    @Override
-    public void flushRequests() {
-        session.flushRequests();
+        super.requestDocument(requestId, url, isThrottled ? throttledPriority : priority);
     }
 
     @Override
     public long getFaultDelayNanos() {
-        return session.getFaultDelayNanos() + Math.max(throttledNanos, overloadClock.getLostNanos() - initialLostNanos);
-    }
-
-    @Override
-    public void updateDeadline(long deadlineNanos) {
-        session.updateDeadline(deadlineNanos);
+        return super.getFaultDelayNanos() + Math.max(throttledNanos, overloadClock.getLostNanos() - initialLostNanos);
     }
 
     @Override
     public void close() {
         cancelWait();
-        session.close();
+        super.close();
     }
 
     private void cancelWait() {

@@ -1,4 +1,4 @@
-package io.ltq.cluster.peer;
+package io.ltq.cluster.peer.replay;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchContext;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: only the same query, with the same user and credential, continues it. Thread-safe.
  */
-final class RetainedSession implements AutoCloseable {
+public final class RetainedSession implements AutoCloseable {
     private static final int REQUEST_OVERHEAD_BYTES = 250;
     private static final int RESERVED_BODY_BYTES_PER_REQUEST = 2048;
 
@@ -27,7 +27,7 @@ final class RetainedSession implements AutoCloseable {
     private long byteCount;
     private long maxBytes = Long.MAX_VALUE;
 
-    RetainedSession(FetchContext context, FetchSession session) {
+    public RetainedSession(FetchContext context, FetchSession session) {
         this.context = context;
         this.session = session;
     }
@@ -48,7 +48,7 @@ final class RetainedSession implements AutoCloseable {
         byteCount += REQUEST_OVERHEAD_BYTES + url.length();
     }
 
-    synchronized void addResult(int requestNumber, FetchResult result) {
+    public synchronized void addResult(int requestNumber, FetchResult result) {
         String url = openUrlsByNumber.remove(requestNumber);
         int bodyBytes = result instanceof FetchResult.Fetched document ? document.body().length : 0;
         // A request is shed for its query's deadline, which a takeover starts again.

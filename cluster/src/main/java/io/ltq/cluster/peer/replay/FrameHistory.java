@@ -1,4 +1,4 @@
-package io.ltq.cluster.peer;
+package io.ltq.cluster.peer.replay;
 
 import io.ltq.cluster.peer.transport.Frames;
 import io.netty.buffer.ByteBuf;

@@ -1,4 +1,4 @@
-package io.ltq.cluster.peer;
+package io.ltq.cluster.peer.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

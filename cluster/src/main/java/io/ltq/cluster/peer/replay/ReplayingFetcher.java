@@ -1,16 +1,19 @@
-package io.ltq.cluster.peer;
+package io.ltq.cluster.peer.replay;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.primitives.Ints;
+import io.ltq.cluster.peer.LocalFetcher;
+import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.ForwardingFetchSession;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -19,9 +22,9 @@ import java.util.function.IntConsumer;
  * Answers a resumed query with the results that this owner has fetched for its lost executor, so that it repeats neither
  * their requests nor their timeouts. See journal/takeover-time.md. Thread-safe.
  */
-final class ReplayingFetcher implements LocalFetcher {
+public final class ReplayingFetcher implements LocalFetcher {
     /** Several times the duration of a takeover. */
-    static final Duration RETENTION = Duration.ofSeconds(10);
+    public static final Duration RETENTION = Duration.ofSeconds(10);
 
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
@@ -29,7 +32,7 @@ final class ReplayingFetcher implements LocalFetcher {
     private final PeerCounters counters;
     private final Cache<Long, RetainedSession> sessionsByQueryHash;
 
-    ReplayingFetcher(LocalFetcher delegate, PeerCounters counters, Ticker ticker) {
+    public ReplayingFetcher(LocalFetcher delegate, PeerCounters counters, Ticker ticker) {
         this.delegate = delegate;
         this.counters = counters;
         sessionsByQueryHash = Caffeine.newBuilder()
@@ -44,7 +47,7 @@ final class ReplayingFetcher implements LocalFetcher {
     }
 
     /** Keeps {@code session} for {@link #RETENTION}, and then closes it. */
-    void retainSession(RetainedSession session) {
+    public void retainSession(RetainedSession session) {
         sessionsByQueryHash.put(session.getContext().queryHash(), session);
     }
 
@@ -57,8 +60,7 @@ final class ReplayingFetcher implements LocalFetcher {
         // With its original time of acceptance, the query may join the requests that are still open.
         FetchContext continued =
                 context.withAcceptedAtNanos(retained.getContext().acceptedAtNanos());
-        return new ReplayingSession(
-                delegate.openSession(continued, listener, returnListener), listener, retained, counters);
+        return new ReplayingSession(delegate.openSession(continued, listener, returnListener), listener, retained);
     }
 
     @Override
@@ -71,38 +73,25 @@ final class ReplayingFetcher implements LocalFetcher {
         return delegate.getBacklogCount();
     }
 
-    private record ReplayingSession(
-            FetchSession session, FetchListener listener, RetainedSession retained, PeerCounters counters)
-            implements FetchSession {
+    private final class ReplayingSession extends ForwardingFetchSession {
+        private final FetchListener listener;
+        private final RetainedSession retained;
+
+        ReplayingSession(FetchSession session, FetchListener listener, RetainedSession retained) {
+            super(session);
+            this.listener = listener;
+            this.retained = retained;
+        }
+
         @Override
         public void requestDocument(int requestId, String url, FetchPriority priority) {
             FetchResult result = retained.findResult(url);
             if (result == null) {
-                session.requestDocument(requestId, url, priority);
+                super.requestDocument(requestId, url, priority);
             } else {
                 counters.addCount(PeerCounter.RESULTS_REPLAYED, 1);
                 listener.onResult(requestId, result);
             }
-        }
-
-        @Override
-        public void flushRequests() {
-            session.flushRequests();
-        }
-
-        @Override
-        public long getFaultDelayNanos() {
-            return session.getFaultDelayNanos();
-        }
-
-        @Override
-        public void updateDeadline(long deadlineNanos) {
-            session.updateDeadline(deadlineNanos);
-        }
-
-        @Override
-        public void close() {
-            session.close();
         }
     }
 }
