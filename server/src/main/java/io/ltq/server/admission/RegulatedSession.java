@@ -1,8 +1,8 @@
 package io.ltq.server.admission;
 
-import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.ForwardingFetchSession;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
