@@ -233,9 +233,9 @@ class ConnectionHandlingTest extends LoopbackFixture {
         CertificateBuilder authorityBuilder =
                 new CertificateBuilder().subject("CN=Test CA").setIsCertificateAuthority(true);
         X509Bundle trustedAuthority = authorityBuilder.buildSelfSigned();
-        int trustedPort = startTlsServer(protocol, trustedAuthority).getPort();
+        int trustedPort = startTlsServer(protocol, trustedAuthority, Call::sendTurtle).getPort();
         int untrustedPort =
-                startTlsServer(protocol, authorityBuilder.buildSelfSigned()).getPort();
+                startTlsServer(protocol, authorityBuilder.buildSelfSigned(), Call::sendTurtle).getPort();
         config = new FetchConfig(0, 1000, 10, Duration.ZERO, Duration.ZERO, List.of(trustedAuthority.getCertificate()));
         policy = new FetchPolicy(
                 List.of(),
@@ -254,25 +254,4 @@ class ConnectionHandlingTest extends LoopbackFixture {
                 .containsOnly(new Missed(Reason.UNREACHABLE, 0));
     }
 
-    private static void assertWithinPodLimit(List<Call> calls) {
-        for (int index = 10; index < calls.size(); index++) {
-            assertThat(calls.get(index).arrivalNanos() - calls.get(index - 10).arrivalNanos())
-                    .isGreaterThan(SECONDS.toNanos(1));
-        }
-    }
-
-    private TestServer startTlsServer(Protocol protocol, X509Bundle issuer) throws Exception {
-        X509Bundle leaf = new CertificateBuilder()
-                .subject("CN=pod")
-                .addSanDnsName("pod.test")
-                .buildIssuedBy(issuer);
-        SslContext tls = SslContextBuilder.forServer(leaf.getKeyPair().getPrivate(), leaf.getCertificatePath())
-                .applicationProtocolConfig(new ApplicationProtocolConfig(
-                        ApplicationProtocolConfig.Protocol.ALPN,
-                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                        protocol == Protocol.HTTP_2 ? "h2" : "http/1.1"))
-                .build();
-        return addServer(new TestServer(protocol, tls, Call::sendTurtle));
-    }
 }

@@ -1,5 +1,10 @@
 package io.ltq.fetch;
 
+import io.netty.pkitesting.X509Bundle;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -65,6 +70,22 @@ abstract class LoopbackFixture {
                         .toList(),
                 true);
         return server;
+    }
+
+    /** Starts a server for the host {@code pod.test}. */
+    TestServer startTlsServer(Protocol protocol, X509Bundle issuer, Consumer<Call> handler) throws Exception {
+        X509Bundle leaf = new CertificateBuilder()
+                .subject("CN=pod")
+                .addSanDnsName("pod.test")
+                .buildIssuedBy(issuer);
+        SslContext tls = SslContextBuilder.forServer(leaf.getKeyPair().getPrivate(), leaf.getCertificatePath())
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        protocol == Protocol.HTTP_2 ? "h2" : "http/1.1"))
+                .build();
+        return addServer(new TestServer(protocol, tls, handler));
     }
 
     TestServer addServer(TestServer server) {
@@ -133,6 +154,13 @@ abstract class LoopbackFixture {
 
     static List<String> createUrls(int count, IntFunction<String> urlFactory) {
         return IntStream.range(0, count).mapToObj(urlFactory).toList();
+    }
+
+    static void assertWithinPodLimit(List<Call> calls) {
+        for (int index = 10; index < calls.size(); index++) {
+            assertThat(calls.get(index).arrivalNanos() - calls.get(index - 10).arrivalNanos())
+                    .isGreaterThan(SECONDS.toNanos(1));
+        }
     }
 
     static String getBodyText(FetchResult result) {

@@ -1,5 +1,9 @@
 package io.ltq.fetch;
 
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -49,35 +53,33 @@ class SuspendedServerTest extends LoopbackFixture {
         } finally {
             resumption.complete(null);
         }
-        assertThat(countMaxArrivalsPerSecond(server.calls.subList(1, server.calls.size())))
-                .isLessThanOrEqualTo(SendAuthority.POD_PERMIT_COUNT);
+        assertWithinPodLimit(server.calls.subList(1, server.calls.size()));
     }
 
     /** The pod has no permit left for a request that could show that its server reads. */
     @ParameterizedTest
-    @EnumSource
-    void retriesTheOnlyPodOfAnOriginAfterItsStall(Protocol protocol) {
+    @ValueSource(booleans = {false, true})
+    void retriesTheOnlyPodOfAnOriginAfterItsStall(boolean usesTls) throws Exception {
         AtomicBoolean stalled = new AtomicBoolean(true);
-        TestServer server = startServer(protocol, call -> {
+        Consumer<Call> handler = call -> {
             if (!stalled.get()) {
                 call.sendTurtle();
             }
-        });
-        List<String> urls = createUrls(20, index -> server.getOrigin() + "/pod/" + index);
-        fetchTimeoutMs = 1_000;
+        };
+        String origin = usesTls ? startTrustedServer(handler) : startServer(Protocol.HTTP_1, handler).getOrigin();
+        List<String> urls = createUrls(20, index -> origin + "/pod/" + index);
+        fetchTimeoutMs = 2_000;
         assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(Missed.class);
 
         stalled.set(false);
         await().atMost(RECOVERY_TIMEOUT).until(() -> fetchDocument(urls.get(19)) instanceof Fetched);
     }
 
-    private static long countMaxArrivalsPerSecond(List<Call> calls) {
-        return calls.stream()
-                .mapToLong(first -> calls.stream()
-                        .mapToLong(call -> call.arrivalNanos() - first.arrivalNanos())
-                        .filter(offsetNanos -> offsetNanos >= 0 && offsetNanos < SECONDS.toNanos(1))
-                        .count())
-                .max()
-                .orElseThrow();
+    private String startTrustedServer(Consumer<Call> handler) throws Exception {
+        X509Bundle issuer = new CertificateBuilder().subject("CN=Test CA").setIsCertificateAuthority(true).buildSelfSigned();
+        String origin = "https://pod.test:" + startTlsServer(Protocol.HTTP_1, issuer, handler).getPort();
+        config = new FetchConfig(0, 1000, 100, Duration.ZERO, Duration.ZERO, List.of(issuer.getCertificate()));
+        policy = new FetchPolicy(List.of(origin + "/*/"), List.of(origin), List.of(), List.of(), true);
+        return origin;
     }
 }

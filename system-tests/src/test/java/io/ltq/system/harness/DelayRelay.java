@@ -28,6 +28,24 @@ public final class DelayRelay implements AutoCloseable {
         }
     }
 
+    /** Gives this JVM both addresses, and routes its packets to {@code receiverAddress} through a new relay. */
+    public static DelayRelay connectLocalAddresses(String senderAddress, String receiverAddress) throws IOException {
+        PrivateNamespaces.requirePrivateNetwork();
+        DelayRelay relay = new DelayRelay("sender", "receiver");
+        Commands.runCommand("sh", "-ec", """
+                for device in lo sender receiver; do ip link set $device up; done
+                ip address add %1$s dev sender
+                ip address add %2$s dev receiver
+                echo 1 > /proc/sys/net/ipv4/conf/receiver/accept_local
+                echo 2 > /proc/sys/net/ipv4/conf/receiver/rp_filter
+                ip route add %2$s dev sender src %1$s table 100
+                ip rule add priority 10 iif lo to %2$s table 100
+                ip rule add priority 20 table local
+                ip rule delete priority 0
+                """.formatted(senderAddress, receiverAddress));
+        return relay;
+    }
+
     /** Skips the calling test where the relay cannot run. */
     public static void assumeAvailable() {
         assumeTrue(
