@@ -60,6 +60,16 @@ it, because DNS, TCP, TLS and the preface are four round trips to a distant orig
 not, or a server that accepts and then hangs would outlast any timeout above 3 s. Attempts are still replaced after at most 3 s,
 but one stays open beside its replacements, so that a slower handshake can succeed.
 
+`blamesNoPodForDelaysOverHttp1` later failed once, and its output was not kept. Reading the code gives three ways, none confirmed:
+
+| Cause | Why it fits |
+| --- | --- |
+| The simulator stalls for 300-500 ms | It shares the test's JVM. Its kernel confirms the request, and a document of 2.5 s has no more to spare. An HTTP/2 PING would wait for the process |
+| The delay begins during the hub's profile | The server's retransmission timeout cuts its window, so the next 32 KiB can take two round trips of 1.5 s. The client sends no data, so its round-trip estimate stays short |
+| Connection attempts are replaced before their 1.5 s have passed | The origin's queue then failed after 3 s. One attempt is now retained |
+
+A failure now prints the simulator's longest stall and the faults during the query, beside the entry's URL. Those distinguish the cases.
+
 ## What remains
 - An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.
 - A request can now be answered although it arrived more than a timeout after its write: 4.3 s was seen under a delay of 1.5 s,

@@ -110,6 +110,10 @@ after 900 ms and a killed one's kernel does so at once, but a paused one cannot.
 Requests that do not fit wait in the pool, before their authority check. No handover time changed. What is written in the first 100 ms of a
 delay can still exceed the window.
 
+`ArrivalBoundTest` requests 500 documents half a second into a delay of 2 s. In three runs of each version, beside other load, all 500 were
+still in transit 3 s after their write before the change, and the test's maximum of one held after it. Its first form paused a node 1.5 s
+into the delay and counted arrivals from 3 s after the pause. The old code passed that.
+
 This explains a broken bound, but not with certainty that one failure. In the test's usual timing the successor has all permits only
 at 5.8 s, so an arrival at 4.0 s is harmless. It takes a third round trip, a layout retired just before the pause (the previous fault's
 node is still rejoining then), or a simulator stall of about a second in addition.

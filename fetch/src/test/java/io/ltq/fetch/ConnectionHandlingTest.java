@@ -1,7 +1,6 @@
 package io.ltq.fetch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,9 +16,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.time.Duration;
@@ -233,9 +229,10 @@ class ConnectionHandlingTest extends LoopbackFixture {
         CertificateBuilder authorityBuilder =
                 new CertificateBuilder().subject("CN=Test CA").setIsCertificateAuthority(true);
         X509Bundle trustedAuthority = authorityBuilder.buildSelfSigned();
-        int trustedPort = startTlsServer(protocol, trustedAuthority, Call::sendTurtle).getPort();
-        int untrustedPort =
-                startTlsServer(protocol, authorityBuilder.buildSelfSigned(), Call::sendTurtle).getPort();
+        int trustedPort =
+                startTlsServer(protocol, trustedAuthority, Call::sendTurtle).getPort();
+        int untrustedPort = startTlsServer(protocol, authorityBuilder.buildSelfSigned(), Call::sendTurtle)
+                .getPort();
         config = new FetchConfig(0, 1000, 10, Duration.ZERO, Duration.ZERO, List.of(trustedAuthority.getCertificate()));
         policy = new FetchPolicy(
                 List.of(),
@@ -253,5 +250,4 @@ class ConnectionHandlingTest extends LoopbackFixture {
                         null))
                 .containsOnly(new Missed(Reason.UNREACHABLE, 0));
     }
-
 }

@@ -1,10 +1,5 @@
 package io.ltq.fetch;
 
-import io.netty.pkitesting.X509Bundle;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -21,6 +16,11 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.ltq.fetch;
 
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,12 +9,16 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pod limit holds as a server's process sees it, although its kernel buffers requests beyond their timeout. */
 class SuspendedServerTest extends LoopbackFixture {
@@ -66,7 +66,9 @@ class SuspendedServerTest extends LoopbackFixture {
                 call.sendTurtle();
             }
         };
-        String origin = usesTls ? startTrustedServer(handler) : startServer(Protocol.HTTP_1, handler).getOrigin();
+        String origin = usesTls
+                ? startTrustedServer(handler)
+                : startServer(Protocol.HTTP_1, handler).getOrigin();
         List<String> urls = createUrls(20, index -> origin + "/pod/" + index);
         fetchTimeoutMs = 2_000;
         assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(Missed.class);
@@ -76,8 +78,12 @@ class SuspendedServerTest extends LoopbackFixture {
     }
 
     private String startTrustedServer(Consumer<Call> handler) throws Exception {
-        X509Bundle issuer = new CertificateBuilder().subject("CN=Test CA").setIsCertificateAuthority(true).buildSelfSigned();
-        String origin = "https://pod.test:" + startTlsServer(Protocol.HTTP_1, issuer, handler).getPort();
+        X509Bundle issuer = new CertificateBuilder()
+                .subject("CN=Test CA")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        String origin = "https://pod.test:"
+                + startTlsServer(Protocol.HTTP_1, issuer, handler).getPort();
         config = new FetchConfig(0, 1000, 100, Duration.ZERO, Duration.ZERO, List.of(issuer.getCertificate()));
         policy = new FetchPolicy(List.of(origin + "/*/"), List.of(origin), List.of(), List.of(), true);
         return origin;

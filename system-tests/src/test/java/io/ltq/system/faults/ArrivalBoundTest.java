@@ -1,25 +1,25 @@
 package io.ltq.system.faults;
 
-import io.ltq.engine.spi.FetchPriority;
-import io.ltq.engine.spi.FetchContext;
-import io.ltq.engine.spi.FetchSession;
-import io.ltq.fetch.FetchCounter;
-import io.ltq.system.fixture.Conditions;
-import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.SendAuthority;
-import io.ltq.fetch.FetchConfig;
-import io.ltq.fetch.PodFetcher;
-import io.ltq.simulator.ProcessAssignment;
-import io.ltq.simulator.http.ServerSettings;
-import io.ltq.system.harness.FaultRun;
-import io.ltq.simulator.Simulator;
-import io.ltq.fetch.Transports;
-import io.ltq.simulator.content.OriginLayout;
-import io.ltq.fetch.FetchPolicy;
-import io.ltq.system.harness.DelayRelay;
-import io.ltq.system.harness.PrivateNamespaces;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.Transports;
+import io.ltq.simulator.ProcessAssignment;
+import io.ltq.simulator.Simulator;
+import io.ltq.simulator.content.OriginLayout;
+import io.ltq.simulator.http.ServerSettings;
+import io.ltq.system.fixture.Conditions;
+import io.ltq.system.harness.DelayRelay;
+import io.ltq.system.harness.FaultRun;
+import io.ltq.system.harness.PrivateNamespaces;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,12 +53,15 @@ class ArrivalBoundTest {
 
     @Test
     void writesNoHttp2RequestBehindFullCongestionWindow(@TempDir Path unusedDirectory) throws Exception {
-        FetchPolicy policy = new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(ORIGIN), List.of(), List.of(ORIGIN), true);
+        FetchPolicy policy =
+                new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(ORIGIN), List.of(), List.of(ORIGIN), true);
         OriginLayout layout = OriginLayout.ofPortRange(false, List.of(SERVER_ADDRESS), CONTROL_PORT, 1);
         EventLoopGroup group = Transports.createEventLoopGroup(1, "test-fetch");
         try (DelayRelay relay = DelayRelay.connectLocalAddresses(CLIENT_ADDRESS, SERVER_ADDRESS);
-                Simulator simulator = Simulator.start(FaultRun.WORLD, ServerSettings.DEFAULT, new ProcessAssignment(layout, 0, null));
-                PodFetcher fetcher = new PodFetcher(FetchConfig.DEFAULT, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
+                Simulator simulator = Simulator.start(
+                        FaultRun.WORLD, ServerSettings.DEFAULT, new ProcessAssignment(layout, 0, null));
+                PodFetcher fetcher = new PodFetcher(
+                        FetchConfig.DEFAULT, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
             requestDocuments(fetcher, "warm-up", 500);
             Conditions.waitUntil("the warm-up has ended", () -> fetcher.getOpenDocumentCount() == 0);
             assertThat(simulator.getReport().requestCount()).isEqualTo(500);
@@ -75,7 +78,8 @@ class ArrivalBoundTest {
             assertThat(writtenCount - simulator.getReport().requestCount())
                     .as("the requests still in transit after the arrival bound")
                     .isLessThanOrEqualTo(HOLDBACK_COUNT);
-            Conditions.waitUntil("the burst has arrived", () -> simulator.getReport().requestCount() >= 1_001);
+            Conditions.waitUntil(
+                    "the burst has arrived", () -> simulator.getReport().requestCount() >= 1_001);
         } finally {
             group.shutdownGracefully().sync();
         }
