@@ -61,7 +61,42 @@ so among 9,000 documents that are fetched again some are in a pod that has faile
 Pinning most documents does that, but doubles a log that already takes a tenth of a node. Neither variant was kept; the second is
 commit 81a06ae, and the first was not committed.
 
+## Replay by the owners
+
+The owners have seen every result, so they can answer the successor without a request or a log byte.
+
+| Where an owner keeps its results | Outcome |
+| --- | --- |
+| As objects, with the session | Rejected on paper: about 90 MB more of small survivors in each young collection at 400 homepages a second |
+| As a copy of the encoded frames, off the heap, decoded only after a lost connection | Chosen |
+
+The copy costs 79-94 ns per document and 133 MB of direct memory, in a loop over `FrameHistory` that imitates 59 connections at that
+rate (five repetitions, other load on the machine). That is 0.3% of a document's CPU time. By calculation, the query's hash and one
+repeated content type per tick add 0.1% to the peer bytes.
+
+Eight node processes on ten cores served 12 homepages a second of about 730 documents. Each run paused two nodes for 9 s and killed two
+others, 30 s apart. Other work shared those cores, so these are single runs for diagnosis. Added time is the end minus 1.03 times the floor, in
+seconds, as median / p90; a run has 9 to 20 resumed queries per kind of fault.
+
+| Variant | Seed | Load average | Kill, resumed | Kill, others | Pause, resumed | Pause, others |
+| --- | --- | --- | --- | --- | --- | --- |
+| No replay (0fb022c) | 1 | 25-35 | 5.5 / 8.1 | 1.9 / 4.3 | 4.6 / 6.5 | 1.8 / 4.0 |
+| | 2 | 15-21 | 4.2 / 6.6 | 2.2 / 4.0 | 5.8 / 7.8 | 1.9 / 3.6 |
+| Finished results | 1 | 28-45 | 4.9 / 7.6 | 1.7 / 4.6 | 4.0 / 6.5 | 1.6 / 4.0 |
+| Open requests continue too (current) | 1 | 65-70 | 3.7 / 4.9 | 2.0 / 4.3 | 3.6 / 5.4 | 1.8 / 4.0 |
+| | 2 | 52-71 | 3.9 / 5.8 | 2.3 / 4.1 | 6.5 / 7.8 | 3.5 / 6.5 |
+
+The last two records verified; the others were not checked. The last run's queries took 1.49 times their floor even before its first pause, probably for lack of
+CPU, so its pauses show no gain and prove no loss.
+
+The wrong guess was that finished results would suffice. Many resumed queries still ended 8 s after the fault. That fits the 5 s until
+the lost node's pods have all permits again, plus a timeout behind such a pod that was under way at the crash and started again. With the session
+kept open, most end 5 to 6 s after the fault: the 2 s until the first permits, plus one timeout at the lost node's own pods.
+
+An owner retains nothing while it has no lease. It may then be the node that is cut off, and would replay timeouts that no pod caused.
+
 ## Not built
 
-Owners could keep the triple blocks that they sent to a query until it ends, and serve them to its successor. That costs memory
-instead of log bytes, and would leave only the lost node's share of the documents to fetch.
+- Keeping the elapsed part of the deadline. A resumed query would end sooner only by skipping documents.
+- Detecting a pause sooner. The lost node's pods get their first permits after 2 s whenever it is detected.
+- Attaching to a live executor without a takeover needed no change: a resume is forwarded to the log's writer while that is a member.
