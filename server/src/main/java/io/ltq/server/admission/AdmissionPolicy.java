@@ -28,10 +28,7 @@ final class AdmissionPolicy {
     /** Accepted queries of any size must end, also while others use the whole rate limit. */
     private static final double MIN_SPARE_SHARE = 0.1;
 
-    /** The part of the rate limit that throttled queries leave unused, for the bursts of the others. */
-    private static final double HEADROOM_SHARE = 0.2;
-
-    /** The remaining work of throttled queries, in seconds of the rate limit, from which further ones are refused. */
+    /** The remaining work of very large queries, in seconds of the rate limit, from which further ones are refused. */
     private static final double MAX_THROTTLED_SECONDS = 10;
 
     private static final double AVERAGING_SECONDS = 0.5;
@@ -198,9 +195,7 @@ final class AdmissionPolicy {
 
     /** Returns the documents per second that are left for this node's throttled queries. */
     synchronized double getSpareRate() {
-        double usedRate = unthrottledWorkRate.getRate();
-        double headroom = Math.min(usedRate, HEADROOM_SHARE * getRateLimit());
-        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - usedRate - headroom);
+        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - unthrottledWorkRate.getRate());
     }
 
     synchronized double getClusterDelaySeconds() {
