@@ -15,6 +15,7 @@ import io.ltq.fetch.TestServer.Protocol;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,23 +78,29 @@ class ConnectTimeoutTest extends LoopbackFixture {
 
     @Test
     void excludesStallOfThisProcess() throws IOException {
-        AtomicLong stallNanos = new AtomicLong();
-        timeSource = new TimeSource() {
-            @Override
-            public long getNanos() {
-                return System.nanoTime() + stallNanos.get();
-            }
-
-            @Override
-            public long getEpochMillis() {
-                return System.currentTimeMillis();
-            }
-        };
+        AtomicLong stallNanos = installClockOffset();
         CompletableFuture<FetchResult> result = startFetch(startSlowServer(1000) + "/doc", 10_000);
         await().until(() -> result.isDone() || getFetcher().getConnectionCount() > 0);
         stallNanos.set(SECONDS.toNanos(20));
 
         assertThat(result.join()).isInstanceOf(Fetched.class);
+    }
+
+    @Test
+    void repeatsHandshakeThatTheServerClosedDuringAStall() throws IOException {
+        AtomicLong stallNanos = installClockOffset();
+        try (ServerSocket listener = new ServerSocket(0, 0, NetUtil.LOCALHOST4)) {
+            listener.setSoTimeout(GENEROUS_TIMEOUT_MS);
+            List<String> origins = List.of("http://127.0.0.1:" + listener.getLocalPort());
+            policy = new FetchPolicy(origins, origins, List.of(), origins, true);
+            CompletableFuture<FetchResult> result = startFetch(origins.get(0) + "/doc", GENEROUS_TIMEOUT_MS);
+            Socket first = listener.accept();
+            stallNanos.set(SECONDS.toNanos(20));
+            first.close();
+
+            resources.add(listener.accept());
+            assertThat(result).isNotDone();
+        }
     }
 
     @Test
@@ -106,6 +113,23 @@ class ConnectTimeoutTest extends LoopbackFixture {
         permitCount.set(10);
 
         assertThat(result.join()).isInstanceOf(Fetched.class);
+    }
+
+    /** Returns an offset of the fetcher's clock. An increase looks like a stall of the process. */
+    private AtomicLong installClockOffset() {
+        AtomicLong stallNanos = new AtomicLong();
+        timeSource = new TimeSource() {
+            @Override
+            public long getNanos() {
+                return System.nanoTime() + stallNanos.get();
+            }
+
+            @Override
+            public long getEpochMillis() {
+                return System.currentTimeMillis();
+            }
+        };
+        return stallNanos;
     }
 
     private CompletableFuture<FetchResult> startFetch(String url, int timeoutMs) {

@@ -223,6 +223,21 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void reportsPoolDelayOfOwner() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+        sendRequest(session);
+        ownerPods.faultDelayNanos = MINUTE_NANOS;
+        waitUntil(() -> session.getFaultDelayNanos() >= MINUTE_NANOS);
+        assertThat(session.hasPoolDelay()).isFalse();
+
+        ownerPods.poolDelayed = true;
+        ownerPods.faultDelayNanos = 2 * MINUTE_NANOS;
+
+        waitUntil(session::hasPoolDelay);
+    }
+
+    @Test
     void passesExtendedDeadlineToOwner() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);

@@ -32,6 +32,7 @@ final class ScriptedFetcher implements LocalFetcher {
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
     volatile long faultDelayNanos;
+    volatile boolean poolDelayed;
     volatile long backlogCount;
     final BlockingQueue<Long> deadlineExtensions = new LinkedBlockingQueue<>();
 
@@ -71,6 +72,11 @@ final class ScriptedFetcher implements LocalFetcher {
             @Override
             public long getFaultDelayNanos() {
                 return faultDelayNanos;
+            }
+
+            @Override
+            public boolean hasPoolDelay() {
+                return poolDelayed;
             }
 
             @Override

@@ -63,11 +63,12 @@ final class BacklogMonitor {
             pool.overload.recordBacklog(nowNanos);
             // The limits of an overloaded origin also change with time alone.
             pool.requestDispatch();
+            pool.removeIfUnused();
         }
     }
 
     private static void reviewExchanges(OriginPool pool, boolean excused, long nowNanos) {
-        long silenceNanos = pool.opener.getSilenceNanos(nowNanos);
+        long silenceNanos = pool.opener.measureSilenceNanos(nowNanos);
         long intervalNanos = nowNanos - Math.max(pool.lastReviewNanos, pool.backlogStartNanos);
         if (silenceNanos == 0 && intervalNanos < EXCHANGE_REVIEW_INTERVAL_NANOS) {
             return;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One pool's connection attempts. An attempt that hangs is replaced and fails no request: each request compares its own fetch
- * timeout with {@link #getSilenceNanos}. See journal/fetch-timeouts.md.
+ * timeout with {@link #measureSilenceNanos}. See journal/fetch-timeouts.md.
  *
  * <p>Times are on the running clock. Confined to its event loop.
  */
@@ -29,6 +29,9 @@ final class ConnectionOpener {
     private static final long MAX_REPLACEMENT_GAP_NANOS = MILLISECONDS.toNanos(200);
     /** For how long congestion excuses an attempt without progress. */
     private static final long CONGESTION_GRACE_NANOS = SECONDS.toNanos(15);
+
+    /** After a longer stall of this process, the resolver or the server may have given up on the attempt. */
+    private static final long MAX_HARMLESS_STALL_NANOS = MILLISECONDS.toNanos(750);
 
     private static final long MAX_RETENTION_NANOS = SECONDS.toNanos(120);
 
@@ -78,9 +81,12 @@ final class ConnectionOpener {
     }
 
     /** Returns for how long attempts have made no progress while the origin has sent nothing, less the tolerated transit time. */
-    long getSilenceNanos(long nowNanos) {
-        if (getAttemptCount() == 0 || isPathCongested(nowNanos) || client.congestion.isCongested(nowNanos)) {
+    long measureSilenceNanos(long nowNanos) {
+        if (getAttemptCount() == 0) {
             return 0;
+        }
+        if (isPathCongested(nowNanos) || client.congestion.isCongested(nowNanos)) {
+            silentSinceNanos = nowNanos;
         }
         long sinceNanos = Math.max(silentSinceNanos, pool.roundTrips.getLastReceiptNanos());
         return Math.max(0, nowNanos - sinceNanos - Transfer.TOLERATED_TRANSIT_NANOS);
@@ -107,6 +113,7 @@ final class ConnectionOpener {
     /** Its steps are DNS, TCP, TLS and the HTTP/2 preface. */
     private final class Attempt {
         private final long startNanos;
+        private final long initialStalledNanos = client.clock.getStalledNanos();
         private long stepStartNanos;
         private int stepCount;
         private boolean ended;
@@ -218,9 +225,10 @@ final class ConnectionOpener {
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException
+                    || client.clock.getStalledNanos() - initialStalledNanos > MAX_HARMLESS_STALL_NANOS
                     || lastEstablishedNanos >= startNanos
                     || pool.getEstablishedCount() > 0) {
-                // This process has no socket, or the server limits its connections.
+                // This process has no socket or was paused, or the server limits its connections.
                 lastFailureNanos = nowNanos;
                 pool.queue.allowReusedConnections();
             } else {
