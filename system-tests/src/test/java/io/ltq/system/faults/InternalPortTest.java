@@ -16,6 +16,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import javax.net.SocketFactory;
@@ -52,6 +53,28 @@ class InternalPortTest {
                     }
                 }
             });
+        }
+    }
+
+    @Test
+    void doesNotListenBeyondLoopbackWithoutCertificates(@TempDir Path directory) throws IOException {
+        String address = VirtualNetwork.BRIDGE_ADDRESS;
+        Commands.runCommand("sh", "-ec", "ip link set lo up; ip address add " + address + " dev lo");
+        for (List<String> arguments : List.of(
+                List.of("node", "--node-id=node", "--coordinators=" + address + ":2181", "--bind=" + address),
+                List.of(
+                        "node",
+                        "--node-id=node",
+                        "--coordinators=127.0.0.1:2181",
+                        "--bind=0.0.0.0",
+                        "--advertise-host=127.0.0.1"),
+                List.of("coordinator", "--ensemble=" + address + ":2181"))) {
+            List<String> command = new ArrayList<>(List.of("env", "LTQ_SKIP_BUILD=1", "timeout", "60"));
+            command.addAll(Commands.createLtqCommand(arguments));
+            command.add("--data-dir=" + directory.resolve(arguments.get(0)));
+
+            assertThatThrownBy(() -> Commands.runCommand(command.toArray(String[]::new)))
+                    .hasMessageContaining("mutual TLS is required");
         }
     }
 

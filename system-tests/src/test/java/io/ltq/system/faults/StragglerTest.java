@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.simulator.EngineSettings;
 import io.ltq.simulator.ProcessAssignment;
 import io.ltq.simulator.Simulator;
+import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.http.ServerSettings;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.World;
@@ -22,7 +24,9 @@ import io.ltq.system.harness.UserQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,20 +77,51 @@ class StragglerTest {
             int rowCount = PromiseAssertions.getEnd(deployment.runVerifiedQuery(viewer, request.build()))
                     .rowCount();
             assertThat(rowCount).isPositive();
-            LtqClient client = deployment.createClient(viewer);
-            AtomicReference<String> id = new AtomicReference<>();
+            QueryRecord record = cancelAfterRows(
+                    deployment, viewer, request.setFetchTimeoutMs(3_600_000).build(), rowCount);
 
-            QueryRecord record = Deployment.recordQuery(
-                    client, viewer, request.setFetchTimeoutMs(3_600_000).build(), event -> {
-                        if (event instanceof QueryEvent.Accepted accepted) {
-                            id.set(accepted.id());
-                        } else if (event instanceof QueryEvent.Row row && row.offset() == rowCount - 1) {
-                            client.cancelQuery(id.get());
-                        }
-                    });
-
-            deployment.assertVerified(record);
             assertThat(PromiseAssertions.getEnd(record).reasons()).containsOnlyKeys(Reason.CANCELLED);
         }
+    }
+
+    /** The working pods share their origins, and so their connections, with the slow ones. No request times out. */
+    @Test
+    void streamsEveryRowThatDoesNotDependOnAStalledPodOrATricklingBody(@TempDir Path directory) throws IOException {
+        try (Deployment deployment = Deployment.start(directory, 1, Deployment.createSmallWorld(Variant.HEALTHY))) {
+            List<PodHealth> states = List.of(PodHealth.STALLED, PodHealth.TRICKLING, PodHealth.WORKING);
+            int podsPerState = 64;
+            List<String> seeds = new ArrayList<>();
+            for (int index = 0; index < states.size() * podsPerState; index++) {
+                deployment.simulator().setPodHealth(100 + index, states.get(index / podsPerState));
+                seeds.add(deployment.getWorld().getWebId(100 + index));
+            }
+            QueryRequest request = UserQuery.newRequestBuilder(
+                            "SELECT DISTINCT ?document { GRAPH ?document { ?s ?p ?o } }")
+                    .setSeeds(seeds)
+                    .setReachability(Reachability.ofRule(Reachability.Rule.NONE))
+                    .setTimeoutMs(3_600_000)
+                    .setFetchTimeoutMs(3_600_000)
+                    .build();
+
+            QueryRecord record = cancelAfterRows(deployment, 1_000, request, podsPerState);
+
+            assertThat(PromiseAssertions.getEnd(record).reasons())
+                    .isEqualTo(Map.of(Reason.CANCELLED, 2 * podsPerState));
+        }
+    }
+
+    /** Cancels the query once it has sent {@code rowCount} rows, and returns its verified record. */
+    private static QueryRecord cancelAfterRows(Deployment deployment, int viewer, QueryRequest request, int rowCount) {
+        LtqClient client = deployment.createClient(viewer);
+        AtomicReference<String> id = new AtomicReference<>();
+        QueryRecord record = Deployment.recordQuery(client, viewer, request, event -> {
+            if (event instanceof QueryEvent.Accepted accepted) {
+                id.set(accepted.id());
+            } else if (event instanceof QueryEvent.Row row && row.offset() == rowCount - 1) {
+                client.cancelQuery(id.get());
+            }
+        });
+        deployment.assertVerified(record);
+        return record;
     }
 }

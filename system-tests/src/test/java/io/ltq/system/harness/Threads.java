@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 public final class Threads {
     private Threads() {}
 
-    static <T> CompletableFuture<T> supplyOnNewThread(Supplier<T> supplier) {
+    public static <T> CompletableFuture<T> supplyOnNewThread(Supplier<T> supplier) {
         return CompletableFuture.supplyAsync(supplier, task -> new Thread(task).start());
     }
 
