@@ -53,12 +53,17 @@ class ArrivalBoundTest {
 
     @Test
     void writesNoHttp2RequestBehindFullCongestionWindow(@TempDir Path unusedDirectory) throws Exception {
+        try (DelayRelay relay = DelayRelay.connectLocalAddresses(CLIENT_ADDRESS, SERVER_ADDRESS)) {
+            verifyArrivalBound(relay);
+        }
+    }
+
+    private static void verifyArrivalBound(DelayRelay relay) throws Exception {
         FetchPolicy policy =
                 new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(ORIGIN), List.of(), List.of(ORIGIN), true);
         OriginLayout layout = OriginLayout.ofPortRange(false, List.of(SERVER_ADDRESS), CONTROL_PORT, 1);
         EventLoopGroup group = Transports.createEventLoopGroup(1, "test-fetch");
-        try (DelayRelay relay = DelayRelay.connectLocalAddresses(CLIENT_ADDRESS, SERVER_ADDRESS);
-                Simulator simulator = Simulator.start(
+        try (                Simulator simulator = Simulator.start(
                         FaultRun.WORLD, ServerSettings.DEFAULT, new ProcessAssignment(layout, 0, null));
                 PodFetcher fetcher = new PodFetcher(
                         FetchConfig.DEFAULT, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
