@@ -120,8 +120,8 @@ node is still rejoining then), or a simulator stall of about a second in additio
 
 ## Requests in a server's socket buffers
 Linux keeps received bytes readable after a reset, even on a connection that is still in the accept queue. `SuspendedServerTest` blocks a
-server's only thread for 8 s: over HTTP/1.1 it then read **30** requests for one pod at once. Over HTTP/2 the test passed, since a new
-connection carries no request before the server's SETTINGS, but nothing kept new requests a second apart from the buffered ones.
+server's only thread for 8 s: over HTTP/1.1 it then read **30** requests for one pod at once. Its HTTP/2 case passed, for a reason
+not established; a stopped simulator process shows that violation too.
 
 A request whose connection this node resets now keeps its permit until the server's process shows that it reads. The difficulty is a
 pod whose permits are all held, at an origin with no other traffic.
@@ -133,6 +133,14 @@ pod whose permits are all held, at an origin with no other traffic.
 | Half-closing the request's own connection | Exact, but a thread that is blocked in a stalled pod's handler never sees it, and a pod that recovers would stay locked out |
 | Half-closing a new, empty connection | Used. It passes through the accept queue, only the process can answer it, and it is no request |
 
-Now both protocols stay at 10. A stalled pod at a working server gets its permits back as before: at a busy origin the evidence precedes
+One fetcher asked one pod for 20 documents a second, with a timeout of 3 s, through a fault of 12 s. One run each, beside other load:
+
+| The simulator | Most requests in a second, before | After | First response after the fault, before | After |
+| --- | --- | --- | --- | --- |
+| Stopped, HTTP/1.1 | 30 | 10 | 0.1 s | 1.7 s |
+| Stopped, HTTP/2 | 20 | 10 | 0.1 s | 1.6 s |
+| Without file descriptors, HTTP/1.1 | 30 | 10 | 0.5 s | 0.2 s |
+
+A stalled pod at a working server gets its permits back as before: at a busy origin the evidence precedes
 the timeout, and a probe adds two round trips. While permits are held no request can time out, so the probe's silence marks the pod
 unavailable instead; otherwise its queue would wait for the deadline.

@@ -63,7 +63,7 @@ class ArrivalBoundTest {
                 new FetchPolicy(List.of(ORIGIN + "/*/"), List.of(ORIGIN), List.of(), List.of(ORIGIN), true);
         OriginLayout layout = OriginLayout.ofPortRange(false, List.of(SERVER_ADDRESS), CONTROL_PORT, 1);
         EventLoopGroup group = Transports.createEventLoopGroup(1, "test-fetch");
-        try (                Simulator simulator = Simulator.start(
+        try (Simulator simulator = Simulator.start(
                         FaultRun.WORLD, ServerSettings.DEFAULT, new ProcessAssignment(layout, 0, null));
                 PodFetcher fetcher = new PodFetcher(
                         FetchConfig.DEFAULT, () -> policy, SendAuthority.EXCLUSIVE, group, TimeSource.SYSTEM)) {
