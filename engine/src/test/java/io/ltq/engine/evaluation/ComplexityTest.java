@@ -57,6 +57,18 @@ class ComplexityTest {
     }
 
     @Test
+    void plansLongChainOfClosures() {
+        String patterns = IntStream.range(0, 60)
+                .mapToObj(index -> "?n%d :next+ ?n%d . ?n%1$d :id ?i . ".formatted(index, index + 1))
+                .collect(Collectors.joining());
+
+        assertThat(startQuery("SELECT ?n60 { " + patterns + "}")
+                        .readDocument(":a :next :a ; :id 1 .")
+                        .formatRows())
+                .containsExactly(":a");
+    }
+
+    @Test
     void reportsEachDocumentOfLongPathInTimeAndNotWithEveryRow() {
         EvaluationDriver driver = startQuery("SELECT ?b { :n0 :next+ ?b }");
         IntStream.range(0, NODE_COUNT).forEach(index -> driver.readDocument(formatNode(index)));

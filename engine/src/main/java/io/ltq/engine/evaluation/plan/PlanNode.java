@@ -48,6 +48,11 @@ public abstract class PlanNode {
         return this;
     }
 
+    /** Returns the number of nodes in this tree. */
+    public final int getNodeCount() {
+        return nodeCount;
+    }
+
     public final Schema getSchema() {
         return schema;
     }

@@ -7,7 +7,6 @@ import io.ltq.engine.evaluation.planner.PathStarts.Kind;
 import io.ltq.engine.evaluation.planner.PathStarts.Start;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the property paths of one join into triple patterns, unions and closures. */
 final class PathPlanner {
+    /** Keeps the time to order the closures linear in their number. */
+    private static final int MAX_COMPARED_CLOSURES = 4;
+
     private final PlanningContext context;
     private final Scope scope;
     private final List<PlanNode> joinInputs;
@@ -71,10 +73,11 @@ final class PathPlanner {
     /** Adds the closures. They come last, because the other inputs of the join can tell them where to start. */
     void addClosures() {
         while (!closures.isEmpty()) {
-            ClosurePlanner next = Collections.min(
-                    closures,
-                    Comparator.comparing(
-                            closure -> starts.chooseStart(closure.getPattern()).kind()));
+            ClosurePlanner next = closures.stream()
+                    .filter(closure -> starts.estimateKind(closure.getPattern()) != Kind.UNKNOWN)
+                    .limit(MAX_COMPARED_CLOSURES)
+                    .min(Comparator.comparing(closure -> starts.estimateKind(closure.getPattern())))
+                    .orElse(closures.get(0));
             closures.remove(next);
             addClosure(next);
         }

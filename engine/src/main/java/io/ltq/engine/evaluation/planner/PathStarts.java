@@ -52,6 +52,12 @@ final class PathStarts {
     /** Each pattern of a chain is evaluated a second time, and counts toward the limit on a plan's size. */
     private static final int MAX_CHAIN_LENGTH = 8;
 
+    /** Bounds the time to plan a join with many paths and patterns. */
+    private static final int MAX_VISITED_VARIABLES = 32;
+
+    /** A closure contains the plan of its start nodes, so a chain of closures would have a plan of quadratic size. */
+    private static final int MAX_REPEATED_NODE_COUNT = 16;
+
     private final PlanningContext context;
     private final Scope scope;
     private final List<PlanNode> joinInputs;
@@ -65,8 +71,17 @@ final class PathStarts {
     }
 
     Start chooseStart(TriplePath pattern) {
-        Start forward = findStart(pattern.getSubject(), new HashSet<>(), 0);
-        Start backward = findStart(pattern.getObject(), new HashSet<>(), 0);
+        return chooseStart(pattern, MAX_CHAIN_LENGTH);
+    }
+
+    /** Returns the kind of the start that {@link #chooseStart} would find if it searched no chains. */
+    Kind estimateKind(TriplePath pattern) {
+        return chooseStart(pattern, 0).kind();
+    }
+
+    private Start chooseStart(TriplePath pattern, int maxChainLength) {
+        Start forward = findStart(pattern.getSubject(), new HashSet<>(), maxChainLength);
+        Start backward = findStart(pattern.getObject(), new HashSet<>(), maxChainLength);
         return backward.kind().compareTo(forward.kind()) < 0 ? backward : forward;
     }
 
@@ -82,7 +97,7 @@ final class PathStarts {
                                 && !(closure.matchesEmptyPath() && variable.isNamedVar())));
     }
 
-    private Start findStart(Node node, Set<Node> visited, int chainLength) {
+    private Start findStart(Node node, Set<Node> visited, int maxChainLength) {
         if (!(node instanceof Var variable)) {
             return new Start(Kind.CONSTANT, node, null);
         }
@@ -95,7 +110,7 @@ final class PathStarts {
             candidates.add(new Start(Kind.REQUIRED_VALUES, node, requiredValues));
         }
         for (PlanNode input : listBindingInputs(variable)) {
-            PlanNode chain = chainLength < MAX_CHAIN_LENGTH ? planChain(input, variable, visited, chainLength) : null;
+            PlanNode chain = planChain(input, variable, visited, maxChainLength);
             candidates.add(
                     chain == null
                             ? new Start(classifyInput(input, variable), node, input)
@@ -105,11 +120,14 @@ final class PathStarts {
     }
 
     /** Returns the semi-join of {@code input} with the values of its other end, or null if those are not restricted. */
-    private @Nullable PlanNode planChain(PlanNode input, Var variable, Set<Node> visited, int chainLength) {
-        if (!(findOtherEnd(input, variable) instanceof Var otherEnd) || visited.contains(otherEnd)) {
+    private @Nullable PlanNode planChain(PlanNode input, Var variable, Set<Node> visited, int maxChainLength) {
+        if (maxChainLength == 0
+                || visited.size() == MAX_VISITED_VARIABLES
+                || !(findOtherEnd(input, variable) instanceof Var otherEnd)
+                || visited.contains(otherEnd)) {
             return null;
         }
-        Start previous = findStart(otherEnd, visited, chainLength + 1);
+        Start previous = findStart(otherEnd, visited, maxChainLength - 1);
         if (previous.plan() == null || previous.kind().compareTo(Kind.PATTERN_CHAIN) > 0) {
             return null;
         }
@@ -126,7 +144,7 @@ final class PathStarts {
             }
             return triple.getPredicate().equals(RDF.Nodes.type) ? Kind.CLASS_INSTANCES : Kind.SELECTIVE_PATTERN;
         }
-        if (input instanceof ClosureNode) {
+        if (input instanceof ClosureNode && input.getNodeCount() <= MAX_REPEATED_NODE_COUNT) {
             return Kind.PATH_ENDS;
         }
         return isInlineData(input) ? Kind.INLINE_VALUES : Kind.COMPLEX_INPUT;
@@ -145,8 +163,9 @@ final class PathStarts {
     }
 
     private List<PlanNode> listBindingInputs(Var variable) {
+        int slot = context.getSlot(variable);
         return joinInputs.stream()
-                .filter(input -> bindsVariable(input, variable))
+                .filter(input -> input.getSchema().boundSlots().contains(slot))
                 .toList();
     }
 
