@@ -10,6 +10,7 @@ import type {
   QueryRequest,
   RowEvent,
 } from "./protocol.js";
+import { RankedList } from "./ranked-list.js";
 import type { ApiRequest, RetryingCall } from "./retrying-call.js";
 
 export interface QueryResult extends Omit<AcceptedEvent, "type">, Omit<EndEvent, "type"> {
@@ -28,7 +29,7 @@ type WireEvent = QueryEvent | ({ type: "error" } & Problem);
  */
 export class QueryStream implements AsyncIterable<QueryEvent> {
   readonly #call: RetryingCall;
-  readonly #rows: Bindings[] = [];
+  readonly #rows = new RankedList<Bindings>();
   #source: StreamSource;
   #preview: readonly Bindings[] | undefined;
   #accepted: AcceptedEvent | undefined;
@@ -46,7 +47,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
 
   /** The final rows so far, in ORDER BY order. The array is updated in place. */
   get rows(): readonly Bindings[] {
-    return this.#rows;
+    return this.#rows.getArray();
   }
 
   /** The latest preview, until `end`. Render `preview ?? rows`. */
@@ -70,7 +71,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
   /** Iterates the stream to its end. */
   async collectResult(): Promise<QueryResult> {
     for await (const event of this) {
-      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.#rows };
+      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.rows };
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
@@ -130,7 +131,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     if (!(rank >= 0 && rank <= offset)) {
       throw new LtqError("invalid_response", `expected rank in [0, ${offset}], got ${rank}`);
     }
-    this.#rows.splice(rank, 0, bindings);
+    this.#rows.insertElement(rank, bindings);
   }
 
   #requireRowCount(field: string, value: number): void {

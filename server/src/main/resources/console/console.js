@@ -94,10 +94,42 @@ function formatQueryPath(id, suffix = "", parameters = {}) {
   return `${QUERIES_PATH}/${encodeURIComponent(id)}${suffix}${queryString && "?"}${queryString}`;
 }
 
+// typescript/src/ranked-list.ts
+var MAX_BLOCK_LENGTH = 512;
+var RankedList = class {
+  #blocks = [[]];
+  #array;
+  #length = 0;
+  get length() {
+    return this.#length;
+  }
+  /** Inserts `element` at index `rank`, which must be in [0, length]. */
+  insertElement(rank, element) {
+    this.#length++;
+    this.#array?.splice(rank, 0, element);
+    let index = rank;
+    for (const block of this.#blocks) {
+      if (index <= block.length) {
+        block.splice(index, 0, element);
+        if (block.length > MAX_BLOCK_LENGTH) {
+          this.#blocks.splice(this.#blocks.indexOf(block) + 1, 0, block.splice(MAX_BLOCK_LENGTH / 2));
+        }
+        return;
+      }
+      index -= block.length;
+    }
+  }
+  /** Returns the same array on every call. Later insertions update it in place. */
+  getArray() {
+    this.#array ??= this.#blocks.splice(0).flat();
+    return this.#array;
+  }
+};
+
 // typescript/src/query-stream.ts
 var QueryStream = class {
   #call;
-  #rows = [];
+  #rows = new RankedList();
   #source;
   #preview;
   #accepted;
@@ -112,7 +144,7 @@ var QueryStream = class {
   }
   /** The final rows so far, in ORDER BY order. The array is updated in place. */
   get rows() {
-    return this.#rows;
+    return this.#rows.getArray();
   }
   /** The latest preview, until `end`. Render `preview ?? rows`. */
   get preview() {
@@ -133,7 +165,7 @@ var QueryStream = class {
   /** Iterates the stream to its end. */
   async collectResult() {
     for await (const event of this) {
-      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.#rows };
+      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.rows };
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
@@ -188,7 +220,7 @@ var QueryStream = class {
     if (!(rank >= 0 && rank <= offset)) {
       throw new LtqError("invalid_response", `expected rank in [0, ${offset}], got ${rank}`);
     }
-    this.#rows.splice(rank, 0, bindings);
+    this.#rows.insertElement(rank, bindings);
   }
   #requireRowCount(field, value) {
     if (value !== this.#rows.length) {
