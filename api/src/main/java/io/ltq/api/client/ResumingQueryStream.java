@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins the responses of any number of servers into one stream.
  *
- * <p>Invariant: the rows returned have consecutive offsets; a server that breaks this causes an exception.
+ * <p>Invariant: the rows returned have consecutive offsets up to the last; a server that breaks this causes an
+ * exception.
  */
 final class ResumingQueryStream implements QueryStream {
     private static final long REPEATED_CUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -86,6 +87,12 @@ final class ResumingQueryStream implements QueryStream {
         } else if (event instanceof QueryEvent.End || event instanceof QueryEvent.Failure) {
             isClosed = true;
             connection.drainAndClose();
+        }
+        if (event instanceof QueryEvent.End end && end.rowCount() > nextOffset) {
+            throw new LtqException(
+                    ErrorCode.INTERNAL_ERROR,
+                    connection.getServer() + " ended the stream at offset " + nextOffset + ", expected "
+                            + end.rowCount());
         }
         return event;
     }

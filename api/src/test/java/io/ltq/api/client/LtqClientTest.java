@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.ErrorCode;
@@ -79,6 +80,24 @@ class LtqClientTest {
         assertThat(resume.line()).isEqualTo("POST /v1/queries/q1/results?offset=1");
         assertThat(resume.authorization()).isEqualTo("Bearer t2");
         assertThat(resume.body()).isEqualTo("{\"podCredential\":{\"type\":\"bearer\",\"token\":\"pod\"}}");
+    }
+
+    @Test
+    void rejectsEndBeforeLastRow() {
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"end\",\"rowCount\":2}\n", false));
+
+        assertThatThrownBy(() -> describeEvents(builder.build().submitQuery(QUERY)))
+                .hasMessageContaining("ended the stream at offset 1, expected 2");
+    }
+
+    @Test
+    void readsLiteralBeyondDefaultLimitOfJackson() {
+        String value = "a".repeat(StreamReadConstraints.DEFAULT_MAX_STRING_LEN + 1);
+        String row = "{\"type\":\"row\",\"bindings\":{\"x\":{\"value\":\"" + value + "\"}}}\n";
+        replies.add(new Reply(201, ACCEPTED + row + END, false));
+        LtqClient client = builder.setSilenceTimeout(Duration.ofMinutes(1)).build();
+
+        assertThat(describeEvents(client.submitQuery(QUERY))).containsExactly("Accepted", "0", "End");
     }
 
     @Test
