@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,20 @@ class RemoteQueryCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCodes.INVALID_INPUT);
         assertThat(result.errorOutput()).contains(expectedMessage);
+    }
+
+    @Test
+    void rejectsMalformedOperatorTokenWithoutQuotingIt() throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), "secret\nsecret");
+
+        CommandResult result = CommandResult.runCommand(List.of(
+                "cluster",
+                "status",
+                "--server=http://127.0.0.1:" + server.getAddress().getPort(),
+                "--operator-token-file=" + file));
+
+        assertThat(result.exitCode()).isEqualTo(ExitCodes.INVALID_INPUT);
+        assertThat(result.errorOutput()).contains("input must hold").doesNotContain("secret");
     }
 
     private void setResponse(int httpStatus, String contentType, String body) {

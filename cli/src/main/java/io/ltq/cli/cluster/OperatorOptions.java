@@ -39,11 +39,8 @@ final class OperatorOptions {
 
     /** Sends a GET, or a PUT if there is a {@code body}. */
     <T> T sendCall(String path, @Nullable Object body, Class<T> responseType) throws IOException, InterruptedException {
-        String token = TextFiles.readText(
-                        tokenFile != null ? tokenFile : resolveLocalFile(ClusterLayout.OPERATOR_TOKEN_FILE))
-                .strip();
         HttpRequest.Builder request =
-                HttpRequest.newBuilder().timeout(CALL_TIMEOUT).header("Authorization", "Bearer " + token);
+                HttpRequest.newBuilder().timeout(CALL_TIMEOUT).header("Authorization", "Bearer " + readToken());
         if (body != null) {
             request.header("Content-Type", "application/json")
                     .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
@@ -68,6 +65,16 @@ final class OperatorOptions {
             }
         }
         throw new IllegalStateException(String.join("\n", failures));
+    }
+
+    private String readToken() {
+        Path file = tokenFile != null ? tokenFile : resolveLocalFile(ClusterLayout.OPERATOR_TOKEN_FILE);
+        String token = TextFiles.readText(file).strip();
+        // An operator token may be a passphrase. The HTTP client would quote an invalid one in its error.
+        if (!token.matches("\\p{Print}+")) {
+            throw new IllegalArgumentException(file + " must hold one line of ASCII text");
+        }
+        return token;
     }
 
     private List<URI> listServers() throws IOException {
