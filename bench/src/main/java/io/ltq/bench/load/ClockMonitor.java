@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads each server's wall clock from {@code /healthz} once a second, on a thread per server. */
 final class ClockMonitor implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ClockMonitor.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ClockMonitor.class);
     private static final int TIMEOUT_MILLIS = 2_000;
 
     /** Clocks are read in whole milliseconds, so each of two offsets can be wrong by one. */
@@ -42,7 +42,7 @@ final class ClockMonitor implements AutoCloseable {
         for (Map.Entry<URI, ClockOffset> server : offsetsByServer.entrySet()) {
             readClock(server.getKey(), server.getValue());
             if (!server.getValue().isMeasured()) {
-                LOGGER.warn("The record has no clock skew, because {} never reported its time", server.getKey());
+                LOG.warn("The record has no clock skew, because {} never reported its time", server.getKey());
                 return null;
             }
             server.getValue().addBoundsTo(offsetsMillis);
@@ -69,7 +69,7 @@ final class ClockMonitor implements AutoCloseable {
                 body.readAllBytes();
             }
         } catch (IOException exception) {
-            LOGGER.debug("Cannot read the clock of {}", server, exception);
+            LOG.debug("Cannot read the clock of {}", server, exception);
         }
     }
 }

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** Samples each probe once a second, with a thread per probe so that a paused process delays no other sample. */
 final class CounterMonitor implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CounterMonitor.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CounterMonitor.class);
 
     private final List<Sampler> samplers;
     private final ScheduledExecutorService threads;
@@ -60,7 +60,7 @@ final class CounterMonitor implements AutoCloseable {
                 isFailing = false;
             } catch (IOException | UncheckedIOException exception) {
                 if (!isFailing) {
-                    LOGGER.warn("Cannot sample a process: {}", exception.getMessage());
+                    LOG.warn("Cannot sample a process: {}", exception.getMessage());
                 }
                 isFailing = true;
             }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader's position in the event stream of a query. Confined to that reader's thread. */
 public final class EventCursor {
     /** How often a reader should call {@link #requestProgress}. */
-    public static final long PROGRESS_INTERVAL_MILLIS = 250;
+    public static final long PROGRESS_INTERVAL_MILLIS = 400;
 
     private final QueryHandle query;
     private int nextOffset;

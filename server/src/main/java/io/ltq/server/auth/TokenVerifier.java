@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** Verifies JWTs against the keys of the trusted issuers and caches the result. Thread-safe; no method blocks. */
 final class TokenVerifier {
-    private static final Logger LOGGER = LoggerFactory.getLogger(TokenVerifier.class);
+    private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
 
     /** Bounds how long a token outlives the removal of its signing key from the cached key set. */
     private static final Duration CACHE_LIFETIME = Duration.ofMinutes(5);
@@ -71,7 +71,7 @@ final class TokenVerifier {
                 .build();
         for (String issuer : config.issuers()) {
             if (config.acceptsAnyAudience(issuer)) {
-                LOGGER.warn("Accepting tokens for any audience from the loopback issuer {}; set --audience", issuer);
+                LOG.warn("Accepting tokens for any audience from the loopback issuer {}; set --audience", issuer);
             }
             keysByIssuer
                     .computeIfAbsent(normalizeIssuer(issuer), name -> new IssuerKeys(name, client, time))

@@ -16,7 +16,6 @@ import java.util.List;
 final class EventSource implements ResponsePump.Source {
     private static final String SERVER_SENT_EVENTS = "text/event-stream";
     private static final String JSON_LINES = "application/x-ndjson";
-    private static final long HEARTBEAT_INTERVAL_MILLIS = 400;
 
     private final EventCursor cursor;
     private final boolean serverSentEvents;
@@ -36,7 +35,7 @@ final class EventSource implements ResponsePump.Source {
         Runnable listener = pump::requestWrite;
         query.addListener(listener);
         Vertx vertx = call.getContext().owner();
-        long timerId = vertx.setPeriodic(HEARTBEAT_INTERVAL_MILLIS, unused -> {
+        long timerId = vertx.setPeriodic(EventCursor.PROGRESS_INTERVAL_MILLIS, unused -> {
             cursor.requestProgress();
             pump.requestWrite();
         });
