@@ -86,6 +86,27 @@ to a pipe instead of through a string. They were measured together, as above, ag
 
 The optimizing compiler helps only a hub's manifest and slows every other call.
 
+## Large results
+
+A homepage has too few rows to show what a row costs. `benchmarks/interfaces/run results 9103` reads the links of one document in
+descending order, so that many are inserted near the front. Elapsed seconds, one run each on 10 cores of a busy machine:
+
+| Interface | 20,000 rows | 200,000 rows |
+| --- | --- | --- |
+| Embedded, in a cold JVM | 1.42 | 1.00 |
+| `/v1`; resume; last page | 0.13; 0.13; 0.04 | 1.00; 0.29; 0.04 |
+| Java client | 0.22 | 1.19 |
+| TypeScript client, before the change below | 0.56 | 25.75 |
+| Command: `json`; `ndjson`; with `--server` | 1.76; 1.31; 3.36 | 4.34; 4.23; 4.68 |
+| `/sparql`: JSON; XML; CSV; TSV | 0.53; 0.31; 0.23; 0.26 | 2.56; 1.95; 0.92; 1.17 |
+| `/sparql`: Turtle; N-Triples; RDF/XML; JSON-LD | 0.39; 0.15; 0.44; 0.22 | 1.63; 0.78; 2.09; 0.94 |
+
+The TypeScript client spliced each row into one array. It now keeps blocks until `rows` is first read: 200,000 insertions at the front take
+0.6 s instead of 40 s, measured without a server. With blocks of 2,048 instead of 512 they took 2 s. A caller that reads `rows` early still
+gets the one array, updated in place, and its cost.
+
+[query-shapes.md](query-shapes.md) has the suite `shapes`. The suite `standard` runs `usual`, `results` and `shapes`.
+
 ## A homepage that resists forgery
 
 The cost, for one simulated homepage of 16,426 documents, is the evaluation time that `--explain` prints. These are four alternating

@@ -29,3 +29,15 @@ TSV any marker would be a row.
 
 The SPARQL CSV format cannot mark a value as text, so a value is either exact or safe in a spreadsheet. CSV already loses datatypes and
 languages, and programs have three exact formats, so it is safe. TSV stays exact: it has terms in Turtle syntax and is meant for programs.
+
+## Text from pods in results and logs
+
+Writing awkward terms in every format and reading the output showed faults in the libraries' defaults that no caveat mentioned.
+
+| Fault | Fix |
+| --- | --- |
+| Jena's RDF/XML writer copies an `rdf:XMLLiteral` unescaped, so a literal can close its element and add triples | The rule `parseTypeLiteralPropertyElt` is blocked |
+| Its SPARQL XML writer copies a datatype unescaped. `&` makes the result malformed, and a quote, which the TriG and N-Quads parsers accept as an escape, can add rows | The datatype is escaped first. `ResultWriterTest` fails if Jena begins to escape it too |
+| Titanium logs ill-formed subjects, datatypes and language tags, whoever's credential fetched them | Its logger is off |
+
+Turtle, N-Triples, TSV and SPARQL JSON escaped every term that was tried.

@@ -85,7 +85,7 @@ public final class ResultTimings {
         cases.put("Java client", () -> InterfaceTimings.readToEnd(client.submitQuery(request)));
         cases.put("TypeScript client", () -> commands.runTypeScriptClient("query", body));
         cases.put("command --server", () -> commands.runProcess("bin/ltq", "query", select, "--server=" + commands.server()));
-        for (String format : List.of("json", "csv", "ndjson", "table")) {
+        for (String format : List.of("json", "ndjson")) {
             cases.put("command, " + format, () -> runEmbeddedCommand(select, format));
         }
         RESULT_TYPES.forEach(type -> cases.put("/sparql, " + type, () -> callProtocol(select, type)));
