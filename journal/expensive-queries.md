@@ -60,7 +60,8 @@ follows four links in sequence, the celebrity's posts one. Ten links per documen
 queries at once, however small their world. The cap of 2,000 documents lets it accept 26 or more. If those are homepages, that is four to five
 buckets of work, which the throttle runs in order. Before, different templates were charged 40 each, so over a thousand were accepted.
 
-Shallow templates still wait for evidence. Letting eight per core start instead of two made the first cross products below take 10 s.
+Shallow templates still wait for evidence, as do rules such as `match`, whose depth says nothing.
+Letting eight per core start instead of two made the first cross products below take 10 s.
 
 ## One user's cost
 

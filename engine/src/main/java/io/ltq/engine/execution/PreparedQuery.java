@@ -5,6 +5,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.engine.evaluation.QueryPlan;
 import io.ltq.engine.reachability.CompiledRule;
+import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.RuleCompiler;
 import java.util.List;
 
@@ -46,9 +47,9 @@ public final class PreparedQuery {
         return rule.reachability();
     }
 
-    /** Returns how many links in sequence the rule can follow from a seed, or {@code maxDepth} if that is less. */
+    /** Returns how many links in sequence the rule names, at most {@code maxDepth}. A rule that tests each triple alone names one. */
     public int computeLinkDepth(int maxDepth) {
-        return rule.links().computeDepth(maxDepth);
+        return rule.links() instanceof PathAutomaton automaton ? automaton.computeDepth(maxDepth) : 1;
     }
 
     /** Describes the compiled rule, and which operators stream or wait. */

@@ -6,7 +6,4 @@ import java.util.List;
 public sealed interface LinkRule permits PathAutomaton, PatternRule {
     /** Describes the rule, one line per transition or pattern. */
     List<String> describeLinks();
-
-    /** Returns how many links in sequence the rule can follow from a seed, or {@code maxDepth} if that is less. */
-    int computeDepth(int maxDepth);
 }

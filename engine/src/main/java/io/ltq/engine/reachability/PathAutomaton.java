@@ -83,7 +83,7 @@ public final class PathAutomaton implements LinkRule {
         return lines;
     }
 
-    @Override
+    /** Returns the length of the longest walk from a seed, or {@code maxDepth} if that is less. */
     public int computeDepth(int maxDepth) {
         List<Integer> states = starts.stream().map(Start::state).distinct().toList();
         for (int depth = 0; depth < maxDepth; depth++) {

@@ -75,11 +75,6 @@ public record PatternRule(List<LinkPattern> patterns) implements LinkRule {
         return patterns.stream().map(PatternRule::describePattern).toList();
     }
 
-    @Override
-    public int computeDepth(int maxDepth) {
-        return patterns.isEmpty() ? 0 : maxDepth;
-    }
-
     private static String describePattern(LinkPattern pattern) {
         return pattern.linkPositions().stream().map(POSITION_NAMES::get).collect(Collectors.joining(", "))
                 + " of " + pattern.triple()
