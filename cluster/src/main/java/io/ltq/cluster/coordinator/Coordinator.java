@@ -77,8 +77,12 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /** Blocks until the server has stopped, and throws if it failed. */
-    public void awaitTermination() {
-        termination.join();
+    public void awaitTermination() throws IOException {
+        try {
+            termination.join();
+        } catch (CompletionException e) {
+            throw new IOException("the coordinator has stopped: " + e.getMessage(), e);
+        }
     }
 
     @Override

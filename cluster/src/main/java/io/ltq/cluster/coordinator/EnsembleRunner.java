@@ -12,6 +12,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
     private Runnable startListener = () -> {};
     private volatile boolean voting;
     private volatile boolean closed;
+    private volatile @Nullable IOException diskFailure;
 
     EnsembleRunner(CoordinatorConfig config) throws IOException {
         this.config = config;
@@ -37,6 +39,18 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             throws IOException, AdminServerException {
         this.startListener = () -> startListener.accept(config.getAddress().clientPort());
         runFromConfig(settings);
+        IOException failure = diskFailure;
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** ZooKeeper would rejoin the ensemble in a tight loop. The shutdown waits for the calling thread, so it needs another. */
+    private void stopAfterFailure(IOException failure) {
+        if (!closed) {
+            diskFailure = failure;
+            new Thread(this::close, "ltq-coordinator-shutdown").start();
+        }
     }
 
     @Override
@@ -46,7 +60,8 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             public void setTxnFactory(FileTxnSnapLog defaultLog) {
                 try {
                     defaultLog.close();
-                    super.setTxnFactory(new SyncingSnapshotLog(config.dataDirectory()));
+                    super.setTxnFactory(
+                            new SyncingSnapshotLog(config.dataDirectory(), EnsembleRunner.this::stopAfterFailure));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

@@ -15,7 +15,8 @@ final class StandaloneRunner implements ZooKeeperRunner {
     public void runServer(QuorumPeerConfig settings, IntConsumer startListener)
             throws IOException, InterruptedException {
         boolean secure = settings.getSecureClientPortAddress() != null;
-        SyncingSnapshotLog log = new SyncingSnapshotLog(settings.getDataDir().toPath());
+        SyncingSnapshotLog log =
+                new SyncingSnapshotLog(settings.getDataDir().toPath(), stopRequest::completeExceptionally);
         ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
         try {
             connections.configure(

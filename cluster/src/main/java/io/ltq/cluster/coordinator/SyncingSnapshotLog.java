@@ -2,11 +2,14 @@ package io.ltq.cluster.coordinator;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
@@ -15,8 +18,32 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * See journal/power-loss.md.
  */
 final class SyncingSnapshotLog extends FileTxnSnapLog {
-    SyncingSnapshotLog(Path dataDirectory) throws IOException {
+    private final Consumer<IOException> failureListener;
+
+    /** {@code failureListener} learns of each failed write of the transaction log, on the writing thread. */
+    SyncingSnapshotLog(Path dataDirectory, Consumer<IOException> failureListener) throws IOException {
         super(dataDirectory.toFile(), dataDirectory.toFile());
+        this.failureListener = failureListener;
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+        try {
+            return super.append(request);
+        } catch (IOException e) {
+            reportFailure(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public void commit() throws IOException {
+        try {
+            super.commit();
+        } catch (IOException e) {
+            reportFailure(e);
+            throw e;
+        }
     }
 
     @Override
@@ -30,5 +57,13 @@ final class SyncingSnapshotLog extends FileTxnSnapLog {
             }
         }
         return snapshot;
+    }
+
+    private void reportFailure(IOException cause) {
+        // A shutdown or an interrupt closes the channel, which is no fault of the disk.
+        if (!(cause instanceof ClosedChannelException)) {
+            failureListener.accept(new IOException(
+                    "cannot write the transaction log in " + getDataLogDir() + ": " + cause.getMessage(), cause));
+        }
     }
 }

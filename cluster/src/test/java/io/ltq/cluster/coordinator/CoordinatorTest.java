@@ -3,6 +3,7 @@ package io.ltq.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.cluster.ClusterCertificates;
@@ -116,6 +117,29 @@ class CoordinatorTest {
     @Tag("slow")
     void memberWithEmptyDirectoryDoesNotVoteAwayCommittedWrite() throws Exception {
         checkRestartAfterDataLoss(false);
+    }
+
+    @Test
+    @Tag("slow")
+    void memberStopsIfItCannotWriteItsTransactionLog() throws Exception {
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, null)) {
+            // The first transaction opens a file that is named after it. A directory of that name prevents it.
+            Path database = ensemble.getDataDirectory(0).resolve("version-2");
+            for (long epoch = 1; epoch <= 5; epoch++) {
+                for (int counter = 1; counter <= 50; counter++) {
+                    Path logFile = database.resolve("log." + Long.toHexString((epoch << 32) + counter));
+                    Files.createDirectory(logFile);
+                }
+            }
+
+            createZnode(ensemble.createClients(), "/committed");
+
+            assertTimeoutPreemptively(
+                    TIMEOUT,
+                    () -> assertThatThrownBy(ensemble.getMember(0)::awaitTermination)
+                            .hasMessageContaining("cannot write the transaction log"));
+            assertThat(listZnodes(ensemble.createClients())).contains("committed");
+        }
     }
 
     /** Only members 1 and 2 acknowledge a write; member 1 then loses it while member 2 is down. */

@@ -55,6 +55,10 @@ public final class LocalEnsemble implements AutoCloseable {
         }
     }
 
+    Coordinator getMember(int index) {
+        return members[index];
+    }
+
     public void stopMember(int index) {
         if (members[index] != null) {
             members[index].close();
