@@ -60,7 +60,9 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
                     pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
-            pool.overload.recordBacklog(nowNanos);
+            if (hasSustainedBacklog(pool, nowNanos)) {
+                pool.overload.recordBacklog(nowNanos);
+            }
             // The limits of an overloaded origin also change with time alone.
             pool.requestDispatch();
             pool.removeIfUnused();

@@ -72,6 +72,9 @@ final class Http1Connection extends Connection {
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
                 pool.updateConnection(this, false, false);
+                if (!reused) {
+                    pool.overload.recordFirstRequest(connectionId, candidate.sentNanos);
+                }
                 delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
@@ -99,7 +102,7 @@ final class Http1Connection extends Connection {
         if (current.isConfirmed() || isWriteBlocked()) {
             return;
         }
-        if (pool.overload.isOverloaded(client.clock.getNanos())) {
+        if (pool.overload.mayDelayRequest(connectionId, client.clock.getNanos())) {
             if (pool.overload.hasProcessedUntil(connectionId, current.sentNanos)) {
                 current.confirmArrival(client.clock.getNanos());
             } else {
@@ -131,7 +134,7 @@ final class Http1Connection extends Connection {
 
     @Override
     boolean verifyRoundTrip(long sinceNanos) {
-        if (pool.overload.isOverloaded(client.clock.getNanos())) {
+        if (pool.overload.mayDelayRequest(connectionId, client.clock.getNanos())) {
             return pool.overload.hasProcessedUntil(connectionId, sinceNanos);
         }
         if (!(channel instanceof EpollSocketChannel socket)) {

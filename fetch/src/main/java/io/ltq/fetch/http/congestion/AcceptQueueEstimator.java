@@ -15,17 +15,22 @@ final class AcceptQueueEstimator {
     private static final long CHECKPOINT_SPAN_NANOS = MILLISECONDS.toNanos(100);
 
     private long lastConnectionId;
+    private long lastUsedId;
     private long lastAcceptedId;
-    /** The value of {@link #lastConnectionId} at {@link #checkpointNanos}. */
+    /** The value of {@link #lastUsedId} at {@link #checkpointNanos}. */
     private long checkpointId;
 
     private long checkpointNanos;
 
     /** Returns the id of a newly established connection. */
-    long addConnection(long nowNanos) {
-        lastConnectionId++;
+    long addConnection() {
+        return ++lastConnectionId;
+    }
+
+    /** A connection without a request cannot be answered, so it is no sign of a backlog. */
+    void recordFirstRequest(long connectionId, long nowNanos) {
+        lastUsedId = Math.max(lastUsedId, connectionId);
         updateCheckpoint(nowNanos);
-        return lastConnectionId;
     }
 
     void recordAccepted(long connectionId, long nowNanos) {
@@ -55,7 +60,7 @@ final class AcceptQueueEstimator {
             checkpointNanos = nowNanos + CHECKPOINT_SPAN_NANOS;
         }
         if (nowNanos <= checkpointNanos) {
-            checkpointId = lastConnectionId;
+            checkpointId = lastUsedId;
         }
     }
 }

@@ -44,11 +44,15 @@ public final class OverloadControl {
             unansweredProbeCount++;
         }
         nextProbeNanos = nowNanos + (isOverloaded(nowNanos) ? 2 : 1) * PROBE_INTERVAL_NANOS;
-        long connectionId = acceptQueue.addConnection(nowNanos);
+        long connectionId = acceptQueue.addConnection();
         if (accepted) {
             acceptQueue.recordAccepted(connectionId, nowNanos);
         }
         return connectionId;
+    }
+
+    public void recordFirstRequest(long connectionId, long nowNanos) {
+        acceptQueue.recordFirstRequest(connectionId, nowNanos);
     }
 
     /** Records a response head that arrived while {@code openCount} requests were open. */
@@ -65,7 +69,7 @@ public final class OverloadControl {
         }
     }
 
-    /** Records that requests wait in the pool. Releasing them all at once would overload the server again. */
+    /** Records a sustained backlog in the pool. Releasing it at once would overload the server again. */
     public void recordBacklog(long nowNanos) {
         if (isOverloaded(nowNanos)) {
             overloadedUntilNanos = Math.min(nowNanos + RECOVERY_NANOS, respondingUntilNanos);
@@ -75,6 +79,12 @@ public final class OverloadControl {
     public boolean isOverloaded(long nowNanos) {
         return nowNanos < overloadedUntilNanos
                 || (nowNanos - lastSignNanos < MAX_ACCEPT_DELAY_NANOS && hasAcceptBacklog(nowNanos));
+    }
+
+    /** Returns whether a request on {@code connectionId} may be queued in the server. Limits alone, once they work, are no excuse. */
+    public boolean mayDelayRequest(long connectionId, long nowNanos) {
+        return nowNanos - lastSignNanos < RECOVERY_NANOS
+                || (isOverloaded(nowNanos) && !acceptQueue.isAccepted(connectionId));
     }
 
     /** Returns how many requests may be open. */

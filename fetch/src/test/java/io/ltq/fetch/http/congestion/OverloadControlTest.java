@@ -105,9 +105,32 @@ class OverloadControlTest {
         assertThat(control.isOverloaded(nowNanos)).isFalse();
     }
 
+    @Test
+    void ignoresConnectionsWithoutARequest() {
+        for (int index = 0; index < 100; index++) {
+            control.addConnection(false, nowNanos);
+        }
+
+        assertThat(control.getAttemptLimit(0, nowNanos + SECONDS.toNanos(1))).isEqualTo(RequestLimit.UNLIMITED);
+    }
+
+    @Test
+    void stopsPostponingTimeoutsOnceResponsesAreOnTime() {
+        runRound(openCount -> 2000);
+        assertThat(control.mayDelayRequest(firstConnectionId, nowNanos)).isTrue();
+
+        for (int round = 0; round < 30; round++) {
+            control.recordBacklog(nowNanos);
+            runRound(openCount -> 100);
+        }
+
+        assertThat(control.isOverloaded(nowNanos)).isTrue();
+        assertThat(control.mayDelayRequest(firstConnectionId, nowNanos)).isFalse();
+    }
+
     private void addConnections(int count) {
         for (int index = 0; index < count; index++) {
-            control.addConnection(false, nowNanos);
+            control.recordFirstRequest(control.addConnection(false, nowNanos), nowNanos);
         }
     }
 
