@@ -45,6 +45,22 @@ The runs that found these shared their cores with other work, at a load average 
 The crash, pause, restart, disk, partition, isolation, hub, hot pod and straggler cases found no wrong answer, no
 changed row, no leak and no excess request.
 
+## Tests that asserted less than their names
+
+A reading of the system tests against the guarantees found these gaps. The tests that close them found no broken guarantee.
+
+| Case | What was asserted | What closes the gap |
+| --- | --- | --- |
+| A second crash during a takeover | The successor was killed after it had answered the resume | Twelve resumes 15 ms apart, and a kill when the first is answered |
+| A crash between the last row and `end` | The node was killed after `end` | A query with one row whose traversal the pod limit prolongs by seconds |
+| Power loss | Coordinators and logs separately, without queries | The same preloaded library under all six processes |
+| Restored copies | Only of nodes that returned | A result is read after all three original copies are gone |
+| Logs and metrics | Searched for credentials alone | Also for the content and names of private documents that fail to parse |
+| A private celebrity's 7 requests/s | The busiest second | The mean over the time of demand |
+
+The test of a coordinator's full disk first assumed that the process exits. At 0fb022c it does not: it reconnects to the leader about 43 times a
+second, and the leader logs a stack trace for each attempt, 4 MB in three minutes. The test now frees the space and requires that it rejoins.
+
 ## Measurements
 
 One run each. Three nodes without the optimizing compiler shared 8 cores with the pods and clients, while other tests
@@ -62,4 +78,4 @@ ran on the remaining cores. The latency of `busy` is in [admission.md](admission
 - The hub cases use a budget of 4,000 documents, not the default 50,000.
 - The peer caches (up to 64 MiB and an eighth of the heap) and bodies being decompressed or parsed lie outside those
   budgets. A load that fills every one of them at once has not been tested.
-- A coordinator's full disk is not tested, nor a node that reaches its peers but no pod.
+- A node that reaches its peers but no pod is not tested.

@@ -33,7 +33,13 @@ judges only the records of clients and pods. It runs four nodes with `--retentio
 | Handover | 24 saturated pods during pauses, a drain, a crash and a kill of all processes |
 | Audience | Nine `aud` values from an `https://` issuer |
 
-Neither part covers partitions, network delay, TLS toward pods, DPoP, the `solid` rule, storage discovery or a full peer request window.
+A third part was written without reading the source. It keeps twelve pods saturated beside ten other queries a second. A third of the queries
+use DPoP, and every proof is verified. Its faults are 2% packet loss with a crash, full disks on the leading coordinator and a node, a split and two
+one-way partitions, a policy change with a paused node, and a rollback of two nodes to 0fb022c with an upgrade of one. It also offers
+120 queries a second to an uncacheable public document and 40 to a private pod.
+At 1928db8 it passed, with 3,547 accepted queries, 78 of them cut by a fault; eleven arrivals at one pod spanned at least 1,011 ms. Other load ran on the machine.
+
+No part covers network delay, power loss, TLS toward pods, the `solid` rule, storage discovery or a full peer request window.
 
 ## Result at 3d6e407
 

@@ -17,6 +17,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.ltq</groupId>
+      <artifactId>ltq-cluster</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

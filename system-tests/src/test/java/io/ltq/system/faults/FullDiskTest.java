@@ -38,9 +38,7 @@ class FullDiskTest {
         Path fillerFile = restartOnSmallDisk(node).resolve("filler");
 
         FaultRun.verifyScenario(deployment, run -> {
-            assertThatThrownBy(() -> Commands.runCommand(
-                            "env", "LC_ALL=C", "cp", "--sparse=never", "/dev/zero", fillerFile.toString()))
-                    .hasMessageContaining("No space left");
+            fillDisk(fillerFile);
             Thread.sleep(FaultRun.LONG_OUTAGE.toMillis());
             node.waitUntilReady();
             run.waitForProgress();
@@ -49,8 +47,26 @@ class FullDiskTest {
         });
     }
 
+    @Test
+    void servesQueriesUntilACoordinatorWithAFullDiskHasSpaceAndRejoins() throws Exception {
+        Path fillerFile = restartOnSmallDisk(cluster.getCoordinators().get(0)).resolve("filler");
+        FaultRun.verifyScenario(deployment, run -> {
+            fillDisk(fillerFile);
+            run.waitForProgress();
+            // The tmpfs no longer exists if the coordinator has exited.
+            Files.deleteIfExists(fillerFile);
+            Faults.restoreCluster(cluster);
+        });
+    }
+
+    private static void fillDisk(Path fillerFile) {
+        assertThatThrownBy(() -> Commands.runCommand(
+                        "env", "LC_ALL=C", "cp", "--sparse=never", "/dev/zero", fillerFile.toString()))
+                .hasMessageContaining("No space left");
+    }
+
     /** Mounts a tmpfs over the data directory, for this process alone. Returns the path at which others see it. */
-    private static Path restartOnSmallDisk(ClusterProcess node) throws IOException {
+    private static Path restartOnSmallDisk(ClusterProcess process) throws IOException {
         String[] commandPrefix = {
             "unshare",
             "--map-root-user",
@@ -58,12 +74,12 @@ class FullDiskTest {
             "sh",
             "-c",
             "mount -t tmpfs -o size=256m tmpfs \"$0\" && exec \"$@\"",
-            node.getDataDirectory().toString()
+            process.getDataDirectory().toString()
         };
         assumeTrue(Commands.canRunCommand(commandPrefix), "this test needs Linux user and mount namespaces");
-        node.terminateProcess();
-        node.startProcess(commandPrefix);
-        node.waitUntilReady();
-        return Path.of("/proc/" + node.getPid() + "/root" + node.getDataDirectory());
+        process.terminateProcess();
+        process.startProcess(commandPrefix);
+        Faults.restoreCluster(cluster);
+        return Path.of("/proc/" + process.getPid() + "/root" + process.getDataDirectory());
     }
 }

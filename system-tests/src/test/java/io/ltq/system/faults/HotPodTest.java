@@ -2,6 +2,7 @@ package io.ltq.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.simulator.record.SimulatorReport;
@@ -17,6 +18,7 @@ import io.ltq.system.harness.UserQuery;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -64,7 +66,21 @@ class HotPodTest {
                             / celebrity.requestsByUser().size())
                     .as("requests per user served")
                     .isLessThan(2);
+            LongSummaryStatistics arrivalMillis = records.stream()
+                    .mapToLong(record -> record.submission().scheduledEpochMillis())
+                    .summaryStatistics();
+            assertThat(1_000.0 * celebrity.requestCount() / (arrivalMillis.getMax() - arrivalMillis.getMin()))
+                    .as("requests per second of demand")
+                    .isGreaterThanOrEqualTo(7);
+            assertThat(records.stream().filter(HotPodTest::endedBeforeDeadline).count())
+                    .as("the queries that ended before their deadline")
+                    .isGreaterThan(records.size() / 2);
         }
+    }
+
+    private static boolean endedBeforeDeadline(QueryRecord record) {
+        return record.findMillis(QueryEvent.End.class::isInstance).orElseThrow()
+                < record.submission().request().timeoutMs();
     }
 
     private static List<QueryRecord> offerCelebrityQueries(Deployment deployment, double rate, int queryCount)

@@ -58,6 +58,24 @@ class PartitionTest {
         }
     }
 
+    @Test
+    void survivesASplitThatLeavesTheLeaderWithHalfOfTheNodes(@TempDir Path directory) throws Exception {
+        try (VirtualNetwork network = new VirtualNetwork(directory, 4, FaultRun.WORLD)) {
+            TestCluster cluster = network.getDeployment().cluster();
+            SocketFactory sockets = network.getCertificates().createJdkContext().getSocketFactory();
+            FaultRun.verifyScenario(network.getDeployment(), run -> {
+                List<ClusterProcess> leaderSide =
+                        new ArrayList<>(cluster.getNodes().subList(0, 2));
+                leaderSide.add(Faults.findLeader(cluster, sockets));
+                List<ClusterProcess> quorumSide = new ArrayList<>(cluster.listProcesses());
+                quorumSide.removeAll(leaderSide);
+                network.partitionNetwork(leaderSide, quorumSide);
+                Thread.sleep(FaultRun.LONG_OUTAGE.toMillis());
+                network.healNetwork();
+            });
+        }
+    }
+
     /** Returns the loss of all of a target's packets, of those that it sends, and of those that it receives. */
     private static List<Partition> listIsolatingPartitions(VirtualNetwork network) {
         return List.of(
