@@ -69,6 +69,14 @@ documents were falsely listed as `timeout`, but one was a seed. In the last row,
 connections, counted as hanging after 5 s, and got the storm again. Unaccepted connections now prolong an overload by up to 20 s, and four unanswered
 probes beside answers on old connections start one.
 
+With that, at 1.5 homepages/s, coverage was 99.92% with 75% `busy`, 4 of 114,000 documents were false timeouts, and the accept queues
+held at most 2,768. With 28 busy loops the whole simulator stalled for up to 4.8 s at the onset. There was no storm, but coverage was 42%.
+
+The same version had a serious cost, which went unnoticed while only coverage and CPU were compared. Against a simulator that was not
+starved, the median query ended at 4.0 times its floor instead of 1.1. One origin in the overloaded state delays the end of every query,
+because its stalled pods time out late. From the code, three things prolong that state or its effect, and all were changed together: any waiting
+request extended it, connections that never carried a request counted as unaccepted, and timeouts were postponed even after responses were on time again.
+
 ### Deadlines and admission
 The backlog now waits in the pool, in FIFO order within a priority, and that time extends the deadline. Visiting each waiting request
 every 100 ms cost 2-3 µs per request on a saturated node, so that now happens only once a queue has not been empty for 400 ms.
