@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
-import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 
 /**
@@ -60,9 +59,7 @@ public final class ManifestWriter {
         for (int index = nextIndex; index < Math.min(nextIndex + PREFETCH_COUNT, documents.getSize()); index++) {
             Document document = documents.getDocument(index);
             dictionary.prefetchTerm(document.getUrlTerm());
-            if (document.getOutcome() instanceof DocumentOutcome.Read read) {
-                prefetcher.consumeValue((int) read.fetchedAtMillis());
-            }
+            document.prefetchOutcome(prefetcher);
         }
     }
 

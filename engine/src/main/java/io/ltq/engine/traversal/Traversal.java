@@ -242,7 +242,7 @@ public final class Traversal {
     }
 
     private void skipDocument(Document document, StopOutcomes outcomes) {
-        if (document.getOutcome() == null) {
+        if (!document.isSettled()) {
             DocumentOutcome outcome =
                     loader.isRequested(document.getIndex()) ? outcomes.requested() : outcomes.unrequested();
             documents.settleDocument(document, outcome, IntArrays.EMPTY_ARRAY);
@@ -259,7 +259,7 @@ public final class Traversal {
     }
 
     private void evaluateTriple(Document document, int offset) {
-        int[] triples = document.getTriples();
+        int[] triples = document.getContent();
         evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
     }
 

@@ -2,6 +2,7 @@ package io.ltq.engine.traversal.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -42,7 +43,8 @@ public final class Derivations {
     private static void pinDocument(Document document, Consumer<PinnedDocument> sink) {
         if (!document.isPinned) {
             document.isPinned = true;
-            sink.accept(new PinnedDocument(document.getUrlTerm(), requireNonNull(document.outcome), document.triples));
+            int[] triples = Arrays.copyOfRange(document.content, document.triplesStart, document.triplesEnd);
+            sink.accept(new PinnedDocument(document.getUrlTerm(), requireNonNull(document.getOutcome()), triples));
         }
     }
 }

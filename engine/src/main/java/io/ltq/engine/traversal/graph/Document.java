@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.graph;
 
+import io.ltq.engine.rdf.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,15 @@ public final class Document {
     /** The visit whose walk found this document; null for a seed, a redirect target and under a pattern rule. */
     final @Nullable Visit discoveringVisit;
 
+    /** Null for a read document, whose outcome is in {@link #content}. */
     @Nullable
-    DocumentOutcome outcome;
+    DocumentOutcome unreadOutcome;
 
-    int[] triples = IntArrays.EMPTY_ARRAY;
+    /** The array of the {@link ContentArena} that holds this document, among others. */
+    int[] content = IntArrays.EMPTY_ARRAY;
+
+    int triplesStart;
+    int triplesEnd;
 
     @Nullable
     Document redirectTarget;
@@ -71,12 +77,31 @@ public final class Document {
 
     /** Returns the outcome, or null while the document is queued or being loaded. */
     public @Nullable DocumentOutcome getOutcome() {
-        return outcome;
+        return isRead() ? ContentArena.loadOutcome(this) : unreadOutcome;
     }
 
-    /** Returns subject, predicate and object ids of the triples that matter to the query. */
-    public int[] getTriples() {
-        return triples;
+    /** Returns the array to which the offsets of a {@link TripleQueue} refer. */
+    public int[] getContent() {
+        return content;
+    }
+
+    /** Loads the outcome into the processor's cache. */
+    public void prefetchOutcome(Prefetcher prefetcher) {
+        prefetcher.consumeValue(isRead() ? content[triplesStart - 1] : 0);
+    }
+
+    /** Returns whether the document has its outcome. */
+    public boolean isSettled() {
+        return isRead() || unreadOutcome != null;
+    }
+
+    boolean isRead() {
+        return triplesStart > 0;
+    }
+
+    /** Returns whether any of its triples matters to the query. */
+    boolean hasTriples() {
+        return triplesEnd > triplesStart;
     }
 
     /** Returns the end of the known redirect chain that starts here. */

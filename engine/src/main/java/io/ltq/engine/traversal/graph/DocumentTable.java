@@ -24,8 +24,8 @@ public final class DocumentTable {
     /** The length of the longest redirect chain that is followed. */
     public static final int MAX_REDIRECTS = 10;
 
-    private static final int DOCUMENT_BYTES = 80;
-    private static final int READ_OUTCOME_BYTES = 72;
+    private static final int DOCUMENT_BYTES = 88;
+    private static final int OUTCOME_BYTES = 64;
 
     private final TermDictionary dictionary;
     private final DocumentScope scope;
@@ -33,6 +33,7 @@ public final class DocumentTable {
     private final List<Document> documents = new ArrayList<>();
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
+    private final ContentArena contents = new ContentArena();
     private final Prefetcher prefetcher = new Prefetcher();
     private Document[] documentsByUrlTerm = new Document[0];
     private long contentBytes;
@@ -50,7 +51,7 @@ public final class DocumentTable {
 
     /** Returns whether the document of {@code seed}, after redirects, was read. */
     public boolean isSeedRead(String seed) {
-        return addSeed(seed).followRedirects().outcome instanceof DocumentOutcome.Read;
+        return addSeed(seed).followRedirects().isRead();
     }
 
     /**
@@ -86,11 +87,14 @@ public final class DocumentTable {
             settleDocument(document, DocumentOutcome.ofReason(Reason.TOO_MANY_REDIRECTS), triples);
             return;
         }
-        document.outcome = outcome;
-        document.triples = triples;
+        if (outcome instanceof DocumentOutcome.Read read) {
+            contents.storeContent(document, read, triples);
+        } else {
+            document.unreadOutcome = outcome;
+        }
         outcomeCounts[outcome.kind().ordinal()]++;
         if (!(outcome instanceof DocumentOutcome.Unread unread)) {
-            contentBytes += READ_OUTCOME_BYTES + (long) Integer.BYTES * triples.length;
+            contentBytes += OUTCOME_BYTES + (long) Integer.BYTES * triples.length;
         } else if (unread.reason() != null) {
             reasonCounts[unread.reason().ordinal()]++;
         }
@@ -103,7 +107,7 @@ public final class DocumentTable {
     /** Loads the document at {@code index} into the processor's cache. */
     public void prefetchDocument(int index) {
         Document document = documents.get(index);
-        prefetcher.consumeValue(document.getUrlTerm() + document.triples.length);
+        prefetcher.consumeValue(document.getUrlTerm() + document.content.length);
     }
 
     public int getSize() {

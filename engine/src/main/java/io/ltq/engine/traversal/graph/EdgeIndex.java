@@ -78,7 +78,7 @@ final class EdgeIndex {
 
     long[] getEdges(Document document) {
         if (document.edges == null) {
-            document.edges = buildEdges(document.triples);
+            document.edges = buildEdges(document);
         }
         return document.edges;
     }
@@ -87,14 +87,15 @@ final class EdgeIndex {
         return retainedBytes + (long) Long.BYTES * buffer.elements().length;
     }
 
-    private long[] buildEdges(int[] triples) {
+    private long[] buildEdges(Document document) {
         if (dictionary.getSize() >= 1 << TERM_BITS) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the query read more than " + (1 << TERM_BITS) + " distinct terms");
         }
         buffer.clear();
-        for (int offset = 0; offset < triples.length; offset += 3) {
+        int[] triples = document.content;
+        for (int offset = document.triplesStart; offset < document.triplesEnd; offset += 3) {
             int predicateIndex = predicateIndexesByTerm.get(triples[offset + 1]);
             addEdge(triples[offset], PathAutomaton.toSymbol(predicateIndex, false), triples[offset + 2]);
             addEdge(triples[offset + 2], PathAutomaton.toSymbol(predicateIndex, true), triples[offset]);

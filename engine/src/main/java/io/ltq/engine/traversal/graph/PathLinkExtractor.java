@@ -159,10 +159,10 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private void startVisit(Visit visit) {
         Document document = visit.document.followRedirects();
-        if (document.outcome == null) {
+        if (!document.isSettled()) {
             visit.nextWaitingVisit = document.firstWaitingVisit;
             document.firstWaitingVisit = visit;
-        } else if (document.triples.length > 0) {
+        } else if (document.hasTriples()) {
             addExpansion(visit, document, visit.term, visit.state);
         }
     }

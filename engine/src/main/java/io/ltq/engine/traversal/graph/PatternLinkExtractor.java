@@ -68,19 +68,19 @@ final class PatternLinkExtractor implements LinkExtractor {
 
     private void extractLinks(Document document, int offset) {
         applyPatterns(variableSubjectPatterns, document, offset);
-        applyPatterns(patternsBySubject.getOrDefault(document.triples[offset], List.of()), document, offset);
+        applyPatterns(patternsBySubject.getOrDefault(document.content[offset], List.of()), document, offset);
     }
 
     private void applyPatterns(List<EncodedPattern> patterns, Document document, int offset) {
         for (int index = 0; index < patterns.size(); index++) {
             EncodedPattern pattern = patterns.get(index);
-            if (pattern.matchesTriple(document.triples, offset)) {
+            if (pattern.matchesTriple(document.content, offset)) {
                 for (int position : pattern.linkPositions) {
-                    int sourceTerm = document.triples[offset + 2 - position];
+                    int sourceTerm = document.content[offset + 2 - position];
                     documents.addLink(
                             sourceTerm,
-                            document.triples[offset + 1],
-                            document.triples[offset + position],
+                            document.content[offset + 1],
+                            document.content[offset + position],
                             document,
                             null);
                 }

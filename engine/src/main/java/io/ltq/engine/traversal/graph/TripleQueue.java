@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /** Passes the triples of queued documents to a consumer, a bounded number at a time. */
 public final class TripleQueue {
-    /** Receives the triple at {@code offset} of the document's triples. */
+    /** Receives the triple at {@code offset} of {@link Document#getContent}. */
     @FunctionalInterface
     public interface TripleConsumer {
         void acceptTriple(Document document, int offset);
@@ -20,7 +20,7 @@ public final class TripleQueue {
     }
 
     public void addDocument(Document document) {
-        if (document.triples.length > 0) {
+        if (document.hasTriples()) {
             documents.add(document);
         }
     }
@@ -34,9 +34,9 @@ public final class TripleQueue {
         int count = 0;
         for (; count < maxCount && !documents.isEmpty(); count++) {
             Document document = documents.element();
-            consumer.acceptTriple(document, offset);
+            consumer.acceptTriple(document, document.triplesStart + offset);
             offset += 3;
-            if (offset == document.triples.length) {
+            if (document.triplesStart + offset == document.triplesEnd) {
                 documents.remove();
                 offset = 0;
             }
