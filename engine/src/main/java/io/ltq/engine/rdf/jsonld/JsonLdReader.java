@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the triples of one JSON-LD document. Confined to one thread. */
 public final class JsonLdReader {
     /** Scoped contexts can make expansion take far longer than the size of the body suggests. */
-    private static final Duration EXPANSION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_EXPANSION_CPU_TIME = Duration.ofSeconds(10);
 
     /** Titanium's warnings quote documents, which may be private. The field keeps the logger and its level alive. */
     private static final Logger TITANIUM_LOGGER = Logger.getLogger("com.apicatalog.jsonld");
@@ -54,8 +54,7 @@ public final class JsonLdReader {
     public JsonLdReader(JsonLdContexts contexts) {
         this.contexts = contexts;
         JsonLdOptions options = new JsonLdOptions((contextUrl, loaderOptions) -> loadContext(contextUrl));
-        options.setTimeout(EXPANSION_TIMEOUT);
-        runtime = ProcessingRuntime.of(options);
+        runtime = new CpuLimitedRuntime(options, MAX_EXPANSION_CPU_TIME);
     }
 
     /**
