@@ -76,6 +76,7 @@ The same version had a serious cost, which went unnoticed while only coverage an
 starved, the median query ended at 4.0 times its floor instead of 1.1. One origin in the overloaded state delays the end of every query,
 because its stalled pods time out late. From the code, three things prolong that state or its effect, and all were changed together: any waiting
 request extended it, connections that never carried a request counted as unaccepted, and timeouts were postponed even after responses were on time again.
+The median ratio was then 1.27 and its p99 3.2 (1.11 and 1.42 without any of this), and coverage under starvation 99.86% with 63% `busy`.
 
 ### Deadlines and admission
 The backlog now waits in the pool, in FIFO order within a priority, and that time extends the deadline. Visiting each waiting request
@@ -86,6 +87,8 @@ could have caused that, so such queries are subtracted. The mean wait in the poo
 `PoolBacklog` instead requires a backlog at most of the origins that the operator has named, and that responding ones hold most connections.
 
 ### What remains
+- In that last run, the queries of about 12 s after one burst took 8-16 s instead of 6, although the simulator never stalled for over 99 ms. The
+  guess is that a short accept queue started an overload. Requiring it to last 1.5 s is the next thing to measure.
 - A server that is silent for a whole timeout before its first late response cannot be told from one that hangs.
 - A deployment with one provider, or only wildcard hosts, gets the limits and the extensions but no `busy`.
 - A provider that has over half of the named origins counts as several.
