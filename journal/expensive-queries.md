@@ -21,6 +21,7 @@ retry after `busy`. These runs had G1, a target delay of 20 ms, and 35 s of abou
 | | New | 0 | 3.12 | 1.42 / 2.49 | 16 s, 57 s |
 | | Known | 0 | 2.49 | 1.19 / 2.04 | 20 s, 65 s |
 
+No run includes the remedies for causes 4 and 5, or the target delay of 4 ms.
 A further run lost about half of its cores to other processes. It refused 2.6% of the homepages without any hub query, and 7.3% and none beside them.
 
 The nodes' metrics and a model showed these causes. The remedies for 1-4 were not measured singly.
@@ -63,6 +64,8 @@ buckets of work, which the throttle runs in order. Before, different templates w
 Shallow templates still wait for evidence, as do rules such as `match`, whose depth says nothing.
 Letting eight per core start instead of two made the first cross products below take 10 s.
 
+A cold cluster offered 1,000 celebrity queries a second for 4 s refused 2.6%. That run is void, because its generator lagged by 8 s.
+
 ## One user's cost
 
 An estimate is kept for each of a template's last 16 users. Others get their mean, with the largest counted as the second largest. Clipping at a multiple of
@@ -72,7 +75,7 @@ the median was rejected on paper: it would ignore a template whose queries are l
 
 The overload burst of the [independent check](independent-check.md) was run alone, on nearly cold JVMs. Its cross products took 0.2-0.7 s of a query loop each.
 
-The regression since 0.1.0 had two causes. A saturated query loop is only half of the CPU, and its lag is one slice of 1 ms per waiting query,
+The backlog had two causes. A saturated query loop is only half of the CPU, and its lag is one slice of 1 ms per waiting query,
 averaged with the idle network loops, so neither target noticed seconds of backlog. And the bucket alone held several seconds of such queries.
 
 | Version | Cross products accepted | Median | Ordinary queries accepted |
@@ -80,8 +83,10 @@ averaged with the idle network loops, so neither target noticed seconds of backl
 | 0fb022c, two runs | 219, 143 | 4.5 s, 4.4 s | 101, 153 |
 | A bucket of 0.5 s per loop; eight per core start unobserved | 79 | 4.2 s | 516 |
 | Two per core; a running query is charged twice its time so far; two runs | 76, 68 | 1.7 s, 2.8 s | 470, 500 |
+| As built: a bucket of 0.4 s, refusal while compute-bound queries wait for a loop, and the target delay of 4 ms | 79 | 1.4 s | 516 |
+| 0.1.0, directly after that run | 868 | 72 s | 126 |
 
-A bucket trusts its estimates, so admission now also refuses while compute-bound queries wait for a loop.
+So the 0.5 s once measured for 0.1.0 did not recur under these conditions. The lower latency costs about half of the accepted cross products.
 
 A query used to count as computing beyond 1 ms of CPU time per document. With dozens sharing a loop that took seconds to show, and class loading
 looked the same. It is now a count of evaluation steps, which neither affects.
