@@ -74,9 +74,9 @@ its target. One run each of the overload burst:
 The machine was busier in the first run, in which one node accepted 490 joins within 6 s. The check's bound of 10 s now holds,
 but 0.1.0 answered the same burst on eight cores with a median of 0.5 s.
 
-**Open: the connect timeout ignores `fetchTimeoutMs`.** An HTTP/2 origin that accepts a connection and never sends its settings is `timeout`
+**The connect timeout ignored `fetchTimeoutMs`.** An HTTP/2 origin that accepts a connection and never sends its settings was `timeout`
 after 3 s, as documented, also if the query asks for 1 s. One connection attempt serves all queries. The check expects the query's
-timeout and still fails on this. Every other hang ended within 0.2 s of `fetchTimeoutMs`.
+timeout and failed on this; at f4be862, where it is fixed, the second part passes. Every other hang ended within 0.2 s of `fetchTimeoutMs`.
 
 ## Findings in 0.1.0
 
