@@ -51,3 +51,22 @@ always meet that in the model, so the added test requires a ratio below 2:
 | `LoadReportTest` | The choice of a peer moved to `ClusterAdmissionTest.runsFewerQueriesOnASlowMachine` |
 | `PodLimitTest`, `SharingTest` | Only new cases |
 | The system fault tests | They run with the default timeouts, not twice those. One query of `IsolationTest` keeps its 20 s |
+
+## The tests that changed after 0fb022c
+
+The method was the same.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `AdmissionPolicyTest.doesNotTakeAStarvedQueryForASmallOne` | Deleted with its behavior. A saturated node of two cores then admitted 3,334 queries of a template whose size was unknown | Both restored |
+| `LinkExplosionTest` | It ran each homepage on each node first, and then allowed no `busy`. That changes a fault test's workload | The original is restored beside it. Each test has its own cluster |
+| `ClusterAdmissionTest.defaultTargets...` | With a target delay of 4 ms, a node must accept 3.33 queries a second, not 4.85, at a p99 latency ratio below 1.5, not 2 | Justified: the model gives 3.52-3.71 at 1.13-1.19, where 20 ms gives 5.94-6.00 at 1.51-1.78, beyond the latency bound. The old bounds are restored for 20 ms, which is the upgrade step |
+| `ClusterFetcherTest.boundsOpenRequestsAtOwnerAndAnswersAll` | A connection has no cap of 65,536 requests; the owner must report that it is full | Follows the [new window](peer-transport.md). The count is still exact |
+| `RegulatedSessionTest` | Other amounts of work fill the 10 s | They follow from the throttle's burst and from charging URLs at discovery. The tolerance is the same |
+| The bursts of computing queries in `AdmissionPolicyTest` | Fewer may be admitted | Stricter. A new test bounds the sustained rate from below |
+| `AuthenticatorTest` | A plain HTTP issuer beyond loopback may not name any audience | Stricter |
+| `PacketDelayTest`, `ResumeTest` | The assertion on the pod limit moved to `PromiseAssertions` | As strict: no excess request |
+| `FullDiskTest`, `StragglerTest`, `HotPodTest` | Shared helpers, new cases and assertions | As strict or stricter |
+
+`EvaluatorPropertyTest` was also run for over 24,000 other seeds, with a generator that made 30% of the group elements closures and 10% equality
+filters. It found no difference from ARQ.

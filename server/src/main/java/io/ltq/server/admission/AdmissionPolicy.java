@@ -42,6 +42,7 @@ final class AdmissionPolicy {
     private static final double MAX_TAKEOVER_SECONDS = 5;
 
     private final int coreCount;
+    private final AdmissionTargets targets;
     private final RunningQueries running;
     private final RateController rateController;
     private final WorkBacklog backlog = new WorkBacklog();
@@ -59,6 +60,7 @@ final class AdmissionPolicy {
 
     AdmissionPolicy(int coreCount, AdmissionTargets targets) {
         this.coreCount = coreCount;
+        this.targets = targets;
         delay = new DelayFilter(targets.getDelaySeconds());
         running = new RunningQueries(coreCount);
         computation = new ComputationBacklog(EventLoops.countQueryLoops(coreCount), targets.utilization());
@@ -163,7 +165,9 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), intervalSeconds);
         memoryUtilization = sample.memoryUtilization();
         delay.addSample(sample.delaySeconds());
-        running.advanceClock(intervalSeconds);
+        boolean isSaturated = utilization.getMean() >= targets.utilization()
+                || delay.getDelaySeconds() >= targets.getToleratedDelaySeconds();
+        running.advanceClock(intervalSeconds, isSaturated);
         computation.advanceClock(intervalSeconds, running.getTickets());
         cluster = new ClusterLoad(createReport(), peerReports);
         rateController.recordLoad(intervalSeconds, cluster);

@@ -23,7 +23,7 @@ final class QueryTemplate {
     /** Lets an idle node accept a few dozen queries that may be of any size. See journal/expensive-queries.md. */
     private static final int MAX_INITIAL_DOCUMENT_COUNT = 2_000;
 
-    /** A query that has neither fanned out nor computed in this time waits for a slow pod. */
+    /** A query that has neither fanned out nor computed in this time, with CPU to spare, waits for a slow pod. */
     private static final double OBSERVATION_SECONDS = 2;
 
     private final CostHistory history = new CostHistory();
@@ -90,9 +90,9 @@ final class QueryTemplate {
         runningQueryCount++;
     }
 
-    void recordRunningQuery(QueryUsage usage, double ageSeconds) {
+    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
         boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
-        hasSafeEstimate |= hasFannedOut || usage.isComputeBound() || ageSeconds >= OBSERVATION_SECONDS;
+        hasSafeEstimate |= hasFannedOut || usage.isComputeBound() || unsaturatedSeconds >= OBSERVATION_SECONDS;
         provisionalCost = new QueryCost(
                 (hasFannedOut ? LARGE_COST : provisionalCost).traversalWork(),
                 0,

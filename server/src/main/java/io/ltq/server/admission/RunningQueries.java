@@ -39,11 +39,12 @@ final class RunningQueries {
         poolLoad = load;
     }
 
-    void advanceClock(double seconds) {
+    void advanceClock(double seconds, boolean isSaturated) {
         overdueCount = 0;
         overdueNormalCount = 0;
         for (Ticket ticket : tickets) {
             ticket.ageSeconds += seconds;
+            ticket.unsaturatedSeconds += isSaturated ? 0 : seconds;
             if (ticket.isOverdue()) {
                 overdueCount++;
                 overdueNormalCount += ticket.priority == Priority.NORMAL ? 1 : 0;

@@ -26,6 +26,9 @@ final class Ticket {
     QueryCost charge = QueryCost.ZERO;
     double ageSeconds;
 
+    /** The part of {@link #ageSeconds} in which the node had CPU to spare. */
+    double unsaturatedSeconds;
+
     private final boolean isInNewTemplateBurst;
     private volatile boolean isThrottledFromFanOut;
 
@@ -41,7 +44,7 @@ final class Ticket {
     QueryCost recordUsage(QueryUsage newUsage) {
         isComputing = newUsage.isComputeBound() && newUsage.cpuNanos() > usage.cpuNanos();
         usage = newUsage;
-        template.recordRunningQuery(usage, ageSeconds);
+        template.recordRunningQuery(usage, unsaturatedSeconds);
         QueryCost expected = template.predictCost(submission);
         isThrottledFromFanOut = expected.isVeryLarge() || (isInNewTemplateBurst && !isResumed && template.isNew());
         QueryCost committed = usage.getCommittedCost();

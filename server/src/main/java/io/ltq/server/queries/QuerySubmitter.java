@@ -23,7 +23,7 @@ public final class QuerySubmitter {
     /** Covers a late lease renewal or the replacement of a ledger. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Twice the time within which admission has an estimate for a new template. */
+    /** Twice the time within which admission has an estimate for a new template, unless the node is saturated. */
     private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(4);
 
     private final Readiness readiness;

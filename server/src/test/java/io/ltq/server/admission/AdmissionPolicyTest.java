@@ -144,6 +144,20 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("later")).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0.3, 0.05"})
+    void doesNotTakeAStarvedQueryForASmallOne(double utilization, double delaySeconds) {
+        Ticket ticket = tryAdmitQuery("first");
+        IntStream.range(0, 3).forEach(index -> tryAdmitQuery("user-" + index));
+
+        for (int step = 0; step < 50; step++) {
+            policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, 0), List.of());
+            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0, false));
+        }
+
+        assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
+    }
+
     @Test
     void limitsABurstAsSoonAsAStarvedQueryIsComputeBound() {
         Ticket ticket = tryAdmitQuery("first");

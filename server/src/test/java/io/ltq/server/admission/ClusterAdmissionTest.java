@@ -53,14 +53,23 @@ class ClusterAdmissionTest {
     @ParameterizedTest
     @CsvSource({"3, 2", "3, 10", "6, 10", "60, 2"})
     void defaultTargetsKeepThroughputAndBoundLatencyUnderOverload(int nodeCount, int load) {
-        SimulatedCluster cluster = new SimulatedCluster(
-                AdmissionTargets.DEFAULT,
-                DoubleStream.generate(() -> 1).limit(nodeCount).toArray());
+        SimulatedCluster cluster = createUniformCluster(AdmissionTargets.DEFAULT, nodeCount);
 
         SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
 
         assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * nodeCount * DEFAULT_NODE_CAPACITY);
         assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "3, 10", "6, 10", "60, 2"})
+    void longerTargetDelayTradesLatencyForThroughput(int nodeCount, int load) {
+        SimulatedCluster cluster = createUniformCluster(new AdmissionTargets(0.9, Duration.ofMillis(20)), nodeCount);
+
+        SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
+
+        assertThat(client.getAcceptedRate()).isGreaterThan(nodeCount * NODE_CAPACITY);
+        assertThat(client.getP99LatencyRatio()).isLessThan(2);
     }
 
     @Test
@@ -182,5 +191,10 @@ class ClusterAdmissionTest {
                 IntStream.range(0, 60)
                         .mapToDouble(index -> meanSpeed * (index < 59 ? 1.25 - index / 116.0 : 0.625))
                         .toArray());
+    }
+
+    private static SimulatedCluster createUniformCluster(AdmissionTargets targets, int nodeCount) {
+        return new SimulatedCluster(
+                targets, DoubleStream.generate(() -> 1).limit(nodeCount).toArray());
     }
 }

@@ -19,7 +19,7 @@ class PoolLoadTest {
             ticket.usage = new QueryUsage(100, 1, 0, 0, false);
             running.addTicket(ticket);
         }
-        running.advanceClock(20);
+        running.advanceClock(20, false);
 
         running.setPoolLoad(new PoolLoad(false, 5));
         assertThat(running.isAccumulating(Priority.NORMAL)).isTrue();

@@ -32,7 +32,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,17 +48,25 @@ class LinkExplosionTest {
     private static final int VERIFIED_HUB_QUERY_COUNT = 2;
 
     @AutoClose
-    private static Deployment deployment;
+    private Deployment deployment;
 
-    @BeforeAll
-    static void startDeployment(@TempDir Path directory) throws IOException {
+    @BeforeEach
+    void startDeployment(@TempDir Path directory) throws IOException {
         deployment = Deployment.start(directory, 3, FaultRun.WORLD);
     }
 
     @Test
-    void endsFiftyQueriesThroughTheHubWithinTheirBudgetsAndRefusesNoOther() throws Exception {
+    void endsFiftyQueriesThroughTheHubWithinTheirBudgets() throws Exception {
         List<QueryRecord> records = new ArrayList<>();
 
+        FaultRun.verifyScenario(deployment, run -> records.addAll(runHubQueries()));
+
+        assertEndedWithinBudgets(records);
+    }
+
+    @Test
+    void refusesNoKnownHomepageDuringFiftyQueriesThroughTheHub() throws Exception {
+        List<QueryRecord> records = new ArrayList<>();
         runEachHomepageOnEachNode();
 
         List<QueryRecord> homepages = FaultRun.recordScenario(deployment, run -> records.addAll(runHubQueries()));
@@ -66,19 +74,7 @@ class LinkExplosionTest {
         assertThat(FaultRun.verifyRecords(deployment, homepages).size())
                 .as("the accepted homepages")
                 .isEqualTo(homepages.size());
-
-        assertThat(deployment.cluster().getNodes()).allMatch(ClusterProcess::isAlive);
-        for (QueryRecord record : records) {
-            assertThat(record.failure()).isNull();
-            assertThat(new QueryVerifier(deployment.getWorld()).verifyQuery(record))
-                    .isEmpty();
-            QueryEvent.End end = PromiseAssertions.getEnd(record);
-            assertThat(end.status()).isEqualTo(Completeness.PARTIAL);
-            assertThat(end.counts().get(Outcome.READ)).isLessThanOrEqualTo(MAX_DOCUMENTS);
-            assertThat(end.counts().get(Outcome.SKIPPED)).isGreaterThan(HUB_LINK_COUNT - MAX_DOCUMENTS);
-        }
-        records.subList(0, VERIFIED_HUB_QUERY_COUNT)
-                .forEach(record -> assertOnlyHubDescendantsSkipped(record.manifest()));
+        assertEndedWithinBudgets(records);
     }
 
     @Test
@@ -117,7 +113,7 @@ class LinkExplosionTest {
     }
 
     /** Until a node has seen one end, it cannot tell a homepage from a query through the hub. */
-    private static void runEachHomepageOnEachNode() {
+    private void runEachHomepageOnEachNode() {
         List<ClusterProcess> nodes = deployment.cluster().getNodes();
         for (QueryShape shape : List.of(QueryShape.ORDERED, QueryShape.UNORDERED, QueryShape.TOP_20)) {
             UserQuery query =
@@ -134,7 +130,7 @@ class LinkExplosionTest {
     }
 
     /** Submits all queries at once, and each again for as long as it gets {@code busy}. */
-    private static List<QueryRecord> runHubQueries() {
+    private List<QueryRecord> runHubQueries() {
         LtqClient client = LtqClient.newBuilder(deployment.cluster().getNodes().stream()
                         .map(ClusterProcess::getUrl)
                         .toList())
@@ -153,7 +149,22 @@ class LinkExplosionTest {
         });
     }
 
-    private static void assertOnlyHubDescendantsSkipped(Manifest manifest) {
+    private void assertEndedWithinBudgets(List<QueryRecord> records) {
+        assertThat(deployment.cluster().getNodes()).allMatch(ClusterProcess::isAlive);
+        for (QueryRecord record : records) {
+            assertThat(record.failure()).isNull();
+            assertThat(new QueryVerifier(deployment.getWorld()).verifyQuery(record))
+                    .isEmpty();
+            QueryEvent.End end = PromiseAssertions.getEnd(record);
+            assertThat(end.status()).isEqualTo(Completeness.PARTIAL);
+            assertThat(end.counts().get(Outcome.READ)).isLessThanOrEqualTo(MAX_DOCUMENTS);
+            assertThat(end.counts().get(Outcome.SKIPPED)).isGreaterThan(HUB_LINK_COUNT - MAX_DOCUMENTS);
+        }
+        records.subList(0, VERIFIED_HUB_QUERY_COUNT)
+                .forEach(record -> assertOnlyHubDescendantsSkipped(record.manifest()));
+    }
+
+    private void assertOnlyHubDescendantsSkipped(Manifest manifest) {
         String hubUrl = deployment.getWorld().getUrl(deployment.getWorld().getProfile(World.HUB_POD));
         Map<String, String> parentUrls = new HashMap<>();
         manifest.documents().forEach(entry -> parentUrls.put(entry.url(), entry.discoveredFrom()));
