@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -83,13 +82,19 @@ final class ReadProbe {
         });
         opening.whenComplete((channel, error) -> {
             if (error != null) {
-                current.complete(error instanceof ConnectException && !(error instanceof ConnectTimeoutException));
+                current.complete(isRefusal(error));
             } else if (channel.pipeline().get(SslHandler.class) != null) {
                 current.complete(true);
             } else {
                 awaitReply((DuplexChannel) channel, current);
             }
         });
+    }
+
+    /** Timeouts and a lack of local ports are a {@link ConnectException} too, and only the message tells them apart. */
+    private static boolean isRefusal(Throwable error) {
+        return error instanceof ConnectException
+                && String.valueOf(error.getMessage()).contains("Connection refused");
     }
 
     private void awaitReply(DuplexChannel channel, CompletableFuture<Boolean> current) {

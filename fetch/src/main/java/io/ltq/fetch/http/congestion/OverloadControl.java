@@ -69,6 +69,17 @@ public final class OverloadControl {
         }
     }
 
+    /**
+     * Records that the server closed {@code connectionId} instead of answering, which shows that it had accepted it. Once a pool
+     * has grown, most new connections carry retries to unreachable pods, and end in this way.
+     */
+    public void recordCloseByServer(long connectionId, long nowNanos) {
+        if (!acceptQueue.isAccepted(connectionId)) {
+            unansweredProbeCount = 0;
+            acceptQueue.recordAccepted(connectionId, nowNanos);
+        }
+    }
+
     /** Records a sustained backlog in the pool. Releasing it at once would overload the server again. */
     public void recordBacklog(long nowNanos) {
         if (isOverloaded(nowNanos)) {

@@ -106,6 +106,14 @@ class OverloadControlTest {
     }
 
     @Test
+    void countsConnectionsThatTheServerClosedAsAccepted() {
+        addConnections(100);
+        control.recordCloseByServer(firstConnectionId + 100, nowNanos);
+
+        assertThat(control.getAttemptLimit(0, nowNanos + SECONDS.toNanos(1))).isEqualTo(RequestLimit.UNLIMITED);
+    }
+
+    @Test
     void ignoresConnectionsWithoutARequest() {
         for (int index = 0; index < 100; index++) {
             control.addConnection(false, nowNanos);
