@@ -165,6 +165,9 @@ final class Http1Connection extends Connection {
         Transfer failed = transfer;
         transfer = null;
         if (failed != null) {
+            if (failure == null) {
+                pool.overload.recordCloseByServer(connectionId, client.clock.getNanos());
+            }
             failed.failTransfer(requireNonNullElse(
                     failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
         }
