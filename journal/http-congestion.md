@@ -86,10 +86,20 @@ Admission already refused queries while a quarter of the running ones were past 
 could have caused that, so such queries are subtracted. The mean wait in the pools was rejected as a signal for the same reason.
 `PoolBacklog` instead requires a backlog at most of the origins that the operator has named, and that responding ones hold most connections.
 
+### Overload control was removed
+On a quiet machine, three nodes served 3 homepages a second from a simulator that was 13% busy. In three alternations the median query ended
+at 1.02-1.03 times its floor without `OverloadControl` (21961cf), and at 4.9-7.0 with it (f1a5485). Two remedies failed:
+
+| Guess | Change | Median ratio of the end |
+| --- | --- | --- |
+| A short accept queue starts an overload | It must last 1.5 s | 3.5 |
+| Retries to unreachable pods, which the server closes unanswered, look like an accept queue | A close counts as an accept (e67bb41) | 1.03 on one node, 4.8 on three |
+
+A control that mistakes a healthy server for an overloaded one costs more than it gains, so it exists only in history, up to that commit.
+The deadline extension and `PoolBacklog` stay, for a node at its connection limit. Another attempt should first pass this benchmark.
+
 ### What remains
-- In that last run, the queries of about 12 s after one burst took 8-16 s instead of 6, although the simulator never stalled for over 99 ms. The
-  guess is that a short accept queue started an overload. Requiring it to last 1.5 s is the next thing to measure.
-- A server that is silent for a whole timeout before its first late response cannot be told from one that hangs.
-- A deployment with one provider, or only wildcard hosts, gets the limits and the extensions but no `busy`.
+- A starved HTTP/1.1 server still gets ever more connections, and its pods are listed as `timeout`.
+- A deployment with one provider, or only wildcard hosts, gets the extensions but no `busy`.
 - A provider that has over half of the named origins counts as several.
 - A request that waits inside an HTTP/2 server still uses up its query's time.

@@ -60,10 +60,6 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
                     pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
-            if (hasSustainedBacklog(pool, nowNanos)) {
-                pool.overload.recordBacklog(nowNanos);
-            }
-            // The limits of an overloaded origin also change with time alone.
             pool.requestDispatch();
             pool.removeIfUnused();
         }
@@ -93,7 +89,7 @@ final class BacklogMonitor {
     private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
         return pool.getWaitingCount() > 0
                 && nowNanos - pool.backlogStartNanos >= SUSTAINED_BACKLOG_NANOS
-                && (pool.overload.isOverloaded(nowNanos) || client.isNearLimit());
+                && client.isNearLimit();
     }
 
     private PoolBacklog measureBacklog(long nowNanos) {

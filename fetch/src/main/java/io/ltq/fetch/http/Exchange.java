@@ -54,7 +54,7 @@ public interface Exchange {
      */
     boolean reviewWait(long silenceNanos);
 
-    /** Reports that the last {@code delayNanos} went into waiting for a connection, in the pool or in an accept queue. */
+    /** Reports that the last {@code delayNanos} went into waiting for a connection in the pool. */
     void onPoolDelay(long delayNanos);
 
     /** Decides, immediately before the socket write, whether the request may be sent. */

@@ -32,7 +32,6 @@ final class Http1Connection extends Connection {
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
 
     private final byte[] commonHead;
-    private final long connectionId;
     private final long establishedNanos;
     private @Nullable Transfer transfer;
     private long probeSentNanos;
@@ -44,7 +43,6 @@ final class Http1Connection extends Connection {
         super(pool, channel);
         commonHead = pool.http1CommonHead;
         establishedNanos = client.clock.updateTime();
-        connectionId = pool.overload.addConnection(pool.origin.secure(), establishedNanos);
         channel.pipeline()
                 .addLast(
                         new HttpResponseDecoder(new HttpDecoderConfig()
@@ -72,9 +70,6 @@ final class Http1Connection extends Connection {
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
                 pool.updateConnection(this, false, false);
-                if (!reused) {
-                    pool.overload.recordFirstRequest(connectionId, candidate.sentNanos);
-                }
                 delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
@@ -93,21 +88,10 @@ final class Http1Connection extends Connection {
         closeConnection(Failure.INTERRUPTED);
     }
 
-    /**
-     * An overloaded server's kernel acknowledges a request long before the server reads it, so only its responses count. Without
-     * epoll there is no other evidence, and the timeout runs from the write.
-     */
+    /** Without epoll there is no evidence, and the timeout runs from the write. */
     @Override
     void updateConfirmation(Transfer current) {
         if (current.isConfirmed() || isWriteBlocked()) {
-            return;
-        }
-        if (pool.overload.mayDelayRequest(connectionId, client.clock.getNanos())) {
-            if (pool.overload.hasProcessedUntil(connectionId, current.sentNanos)) {
-                current.confirmArrival(client.clock.getNanos());
-            } else {
-                current.exchange.onPoolDelay(client.clock.getNanos() - current.sentNanos);
-            }
             return;
         }
         if (!(channel instanceof EpollSocketChannel socket)) {
@@ -128,15 +112,12 @@ final class Http1Connection extends Connection {
     /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */
     @Override
     boolean hasServerReadUntil(long timeNanos) {
-        return pool.overload.hasProcessedUntil(connectionId, timeNanos)
+        return pool.newestAnsweredRequestNanos >= timeNanos
                 && (reused || pool.origin.secure() || pool.newestAnsweredConnectionNanos >= timeNanos);
     }
 
     @Override
     boolean verifyRoundTrip(long sinceNanos) {
-        if (pool.overload.mayDelayRequest(connectionId, client.clock.getNanos())) {
-            return pool.overload.hasProcessedUntil(connectionId, sinceNanos);
-        }
         if (!(channel instanceof EpollSocketChannel socket)) {
             return true;
         }
@@ -165,9 +146,6 @@ final class Http1Connection extends Connection {
         Transfer failed = transfer;
         transfer = null;
         if (failed != null) {
-            if (failure == null) {
-                pool.overload.recordCloseByServer(connectionId, client.clock.getNanos());
-            }
             failed.failTransfer(requireNonNullElse(
                     failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
         }
@@ -195,7 +173,7 @@ final class Http1Connection extends Connection {
     private void receiveHead(Transfer current, ResponseHead head) {
         long nowNanos = client.clock.updateTime();
         pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
-        pool.overload.recordResponse(connectionId, current.sentNanos, nowNanos, pool.getBusyCount());
+        pool.newestAnsweredRequestNanos = Math.max(pool.newestAnsweredRequestNanos, current.sentNanos);
         pool.newestAnsweredConnectionNanos = Math.max(pool.newestAnsweredConnectionNanos, establishedNanos);
         setProbing(false);
         current.confirmArrival(nowNanos);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchPriority;
-import io.ltq.fetch.http.congestion.OverloadControl;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
@@ -27,7 +26,6 @@ final class OriginPool {
     final HeaderField authority;
     final byte[] http1CommonHead;
     final RoundTrips roundTrips = new RoundTrips();
-    final OverloadControl overload = new OverloadControl();
     final ExchangeQueue queue = new ExchangeQueue();
     final ConnectionOpener opener;
 
@@ -35,6 +33,8 @@ final class OriginPool {
     long backlogStartNanos;
     /** When the newest HTTP/1.1 connection that has had a response was established. */
     long newestAnsweredConnectionNanos = -1;
+    /** When the newest HTTP/1.1 request that has had a response was sent. */
+    long newestAnsweredRequestNanos = -1;
     /** When {@link BacklogMonitor} last visited the exchanges. */
     long lastReviewNanos;
 
@@ -80,9 +80,7 @@ final class OriginPool {
     /** Sends what the connections can take and opens more. Returns false if a needed one cannot be opened yet. */
     boolean dispatchExchanges() {
         dispatchRequested = false;
-        long nowNanos = client.clock.getNanos();
-        int requestLimit = overload.getRequestLimit(nowNanos);
-        while (queue.getAnyConnectionCount() > 0 && !available.isEmpty() && getBusyCount() < requestLimit) {
+        while (queue.getAnyConnectionCount() > 0 && !available.isEmpty()) {
             int waitingCount = queue.size();
             int availableCount = available.size();
             queue.sendRequests(available.getLast());
@@ -90,10 +88,8 @@ final class OriginPool {
                 break;
             }
         }
-        int shortfall = available.isEmpty()
-                ? Math.min(queue.getAnyConnectionCount(), Math.max(0, requestLimit - getBusyCount()))
-                : 0;
-        int attemptLimit = multiplexed ? 1 : overload.getAttemptLimit(getBusyCount(), nowNanos);
+        int shortfall = available.isEmpty() ? queue.getAnyConnectionCount() : 0;
+        int attemptLimit = multiplexed ? 1 : Integer.MAX_VALUE;
         boolean opened = opener.openConnections(Math.min(shortfall + queue.getNewConnectionCount(), attemptLimit));
         if (hasExchanges()) {
             client.backlogMonitor.monitorPool(this);
@@ -121,7 +117,7 @@ final class OriginPool {
     }
 
     boolean isResponding(long nowNanos) {
-        return nowNanos < respondingUntilNanos || overload.isOverloaded(nowNanos);
+        return nowNanos < respondingUntilNanos;
     }
 
     /** Records whether {@code connection} can take another request and whether it has none. */
@@ -138,7 +134,7 @@ final class OriginPool {
     }
 
     boolean needsIdleConnections() {
-        return queue.getAnyConnectionCount() > 0 && getBusyCount() < overload.getRequestLimit(client.clock.getNanos());
+        return queue.getAnyConnectionCount() > 0;
     }
 
     void removeConnection(Connection connection) {

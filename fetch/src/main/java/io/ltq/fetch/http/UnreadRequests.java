@@ -75,7 +75,6 @@ final class UnreadRequests {
         OriginPool pool = entries.getLast().transfer().connection.pool;
         if (client.congestion.isCongested(nowNanos)
                 || pool.opener.isPathCongested(nowNanos)
-                || pool.overload.isOverloaded(nowNanos)
                 || entries.stream().noneMatch(entry -> entry.transfer().exchange.isAuthorized())) {
             probe.restartSilence(nowNanos);
             return;
