@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Counts the steps of queries whose naive plan is quadratic, and checks that the better plan has the same answer. */
 class ComplexityTest {
     private static final String URL = "http://example.org/d";
-    private static final int NODE_COUNT = 1_000;
+    private static final int GRAPH_SIZE = 1_000;
     private static final int MAX_STEPS_PER_NODE = 100;
 
     @ParameterizedTest
@@ -42,13 +42,13 @@ class ComplexityTest {
         EvaluationDriver driver = startQuery("SELECT * { " + pattern + " }");
         driver.addDocument(
                 URL,
-                parseTurtle(IntStream.range(0, NODE_COUNT)
+                parseTurtle(IntStream.range(0, GRAPH_SIZE)
                         .mapToObj(ComplexityTest::formatNode)
                         .collect(Collectors.joining())));
         driver.getEvaluator().closeInput();
 
         int sliceCount = 1;
-        while (driver.getEvaluator().runSlice(NODE_COUNT)) {
+        while (driver.getEvaluator().runSlice(GRAPH_SIZE)) {
             sliceCount++;
         }
 
@@ -71,10 +71,10 @@ class ComplexityTest {
     @Test
     void reportsEachDocumentOfLongPathInTimeAndNotWithEveryRow() {
         EvaluationDriver driver = startQuery("SELECT ?b { :n0 :next+ ?b }");
-        IntStream.range(0, NODE_COUNT).forEach(index -> driver.readDocument(formatNode(index)));
+        IntStream.range(0, GRAPH_SIZE).forEach(index -> driver.readDocument(formatNode(index)));
 
         Set<String> reportedUrls = new HashSet<>();
-        for (int offset = 0; offset < NODE_COUNT; offset++) {
+        for (int offset = 0; offset < GRAPH_SIZE; offset++) {
             Set<String> urls = driver.getLog().get(offset).supportingUrls();
             reportedUrls.addAll(urls);
             assertThat(urls).hasSizeLessThan(MAX_STEPS_PER_NODE).contains(URL + offset);
