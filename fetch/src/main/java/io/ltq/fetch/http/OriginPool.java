@@ -89,8 +89,8 @@ final class OriginPool {
             }
         }
         int shortfall = available.isEmpty() ? queue.getAnyConnectionCount() : 0;
-        int attemptLimit = multiplexed ? 1 : Integer.MAX_VALUE;
-        boolean opened = opener.openConnections(Math.min(shortfall + queue.getNewConnectionCount(), attemptLimit));
+        int neededCount = shortfall + queue.getNewConnectionCount();
+        boolean opened = opener.openConnections(multiplexed ? Math.min(neededCount, 1) : neededCount);
         if (hasExchanges()) {
             client.backlogMonitor.monitorPool(this);
         }
