@@ -2,10 +2,12 @@ package io.ltq.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.UncheckedIOException;
 
 /** The JSON mapping of the API types: null fields are omitted and unknown fields are ignored. */
 public final class Json {
@@ -23,4 +25,13 @@ public final class Json {
             .build();
 
     private Json() {}
+
+    /** Returns {@code value} as JSON in UTF-8. */
+    public static byte[] encodeValue(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException("cannot encode a " + value.getClass().getName() + " as JSON", e);
+        }
+    }
 }

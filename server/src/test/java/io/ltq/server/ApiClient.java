@@ -9,7 +9,6 @@ import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
-import io.ltq.server.http.JsonBodies;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -97,7 +96,7 @@ record ApiClient(String baseUrl, String token) {
     }
 
     Reply runQuery(QueryRequest.Builder request, String... headers) {
-        return send("POST", "/v1/queries", JsonBodies.encodeValue(request.build()), headers);
+        return send("POST", "/v1/queries", Json.encodeValue(request.build()), headers);
     }
 
     /** Starts a query over three values and the held document, and reads its first three rows. */
@@ -113,7 +112,7 @@ record ApiClient(String baseUrl, String token) {
     OpenStream startQuery(QueryRequest.Builder request) {
         HttpResponse<Stream<String>> response = HTTP_CLIENT
                 .sendAsync(
-                        createRequest("POST", "/v1/queries", JsonBodies.encodeValue(request.build())),
+                        createRequest("POST", "/v1/queries", Json.encodeValue(request.build())),
                         HttpResponse.BodyHandlers.ofLines())
                 .join();
         assertThat(response.statusCode()).isEqualTo(201);

@@ -1,16 +1,14 @@
 package io.ltq.api.client;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
-import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 
 /** The events of one HTTP response, after its {@code accepted} event. One thread reads; any thread may close. */
 final class EventConnection {
@@ -18,15 +16,15 @@ final class EventConnection {
 
     private final URI server;
     private final InputStream body;
-    private final BufferedReader lines;
+    private final JsonParser parser;
     private final QueryEvent.Accepted accepted;
 
     /** Blocks until the {@code accepted} event has arrived. */
     EventConnection(URI server, InputStream body) throws IOException {
         this.server = server;
         this.body = body;
-        this.lines = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8));
         try {
+            this.parser = EVENT_READER.createParser(body);
             if (!(readEvent() instanceof QueryEvent.Accepted firstEvent)) {
                 throw new IOException("the stream does not begin with an accepted event");
             }
@@ -47,12 +45,10 @@ final class EventConnection {
 
     /** Returns the next event of a known type, or throws if the stream was cut. */
     QueryEvent readEvent() throws IOException {
-        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-            if (!line.isBlank()) {
-                QueryEvent event = EVENT_READER.readValue(line);
-                if (!(event instanceof QueryEvent.Unknown)) {
-                    return event;
-                }
+        while (parser.nextToken() != null) {
+            QueryEvent event = EVENT_READER.readValue(parser);
+            if (!(event instanceof QueryEvent.Unknown)) {
+                return event;
             }
         }
         throw new EOFException("the stream stopped without an end event");
@@ -61,7 +57,7 @@ final class EventConnection {
     /** Reads the end of the body after the last event, which returns the TCP connection to the pool. */
     void drainAndClose() {
         try (body) {
-            body.read();
+            parser.nextToken();
         } catch (IOException exception) {
             // Every event has arrived; only the reuse of the connection is lost.
         }

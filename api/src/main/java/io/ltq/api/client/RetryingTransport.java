@@ -153,7 +153,7 @@ final class RetryingTransport {
         }
     }
 
-    private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout) throws IOException {
+    private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(server + call.target()))
                 .timeout(responseTimeout)
                 .header("Accept", call.kind() == CallKind.JSON ? "application/json" : "application/x-ndjson");
@@ -171,7 +171,7 @@ final class RetryingTransport {
             return builder.method(call.method(), BodyPublishers.noBody()).build();
         }
         return builder.header("Content-Type", "application/json")
-                .method(call.method(), BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(call.body())))
+                .method(call.method(), BodyPublishers.ofByteArray(Json.encodeValue(call.body())))
                 .build();
     }
 

@@ -43,7 +43,7 @@ final class OperatorOptions {
                 HttpRequest.newBuilder().timeout(CALL_TIMEOUT).header("Authorization", "Bearer " + readToken());
         if (body != null) {
             request.header("Content-Type", "application/json")
-                    .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+                    .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.encodeValue(body)));
         }
         HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 /** Passes events to a result printer, and reports progress and the label on a second stream. */
 public final class EventPrinter {
     private static final String ERASE_LINE = "\r\u001B[K";
+    private static final double REDRAW_INTERVAL_SECONDS = 0.1;
 
     private final ResultPrinter results;
     private final PrintStream status;
@@ -19,6 +20,7 @@ public final class EventPrinter {
     private final long startNanos = System.nanoTime();
     private String progressText = "";
     private int rowCount;
+    private double nextRedrawSeconds;
 
     public EventPrinter(ResultPrinter results, PrintStream status, boolean showsProgress) {
         this.results = results;
@@ -27,11 +29,13 @@ public final class EventPrinter {
     }
 
     public void printEvent(QueryEvent event) {
-        if (showsProgress) {
+        double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+        boolean redrawsProgress = showsProgress && needsRedraw(event, elapsedSeconds);
+        if (redrawsProgress) {
+            nextRedrawSeconds = elapsedSeconds + REDRAW_INTERVAL_SECONDS;
             status.print(ERASE_LINE);
         }
         results.printEvent(event);
-        double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         if (event instanceof QueryEvent.Row) {
             rowCount++;
         } else if (event instanceof QueryEvent.Progress progress) {
@@ -43,9 +47,16 @@ public final class EventPrinter {
         }
         if (event instanceof QueryEvent.End end) {
             printSummary(end, elapsedSeconds);
-        } else if (showsProgress && !(event instanceof QueryEvent.Failure)) {
+        } else if (redrawsProgress && !(event instanceof QueryEvent.Failure)) {
             status.printf(Locale.ROOT, "%.1f s: %,d rows%s", elapsedSeconds, rowCount, progressText);
         }
+    }
+
+    /** A row that is not printed to the terminal leaves the progress line intact. */
+    private boolean needsRedraw(QueryEvent event, double elapsedSeconds) {
+        return !(event instanceof QueryEvent.Row)
+                || elapsedSeconds >= nextRedrawSeconds
+                || (results.printsRowsOnArrival() && Terminal.isStandardOutput());
     }
 
     private void printSummary(QueryEvent.End end, double elapsedSeconds) {

@@ -5,10 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryForm;
-import io.ltq.server.sparql.ResultWriter;
 import io.ltq.server.sparql.SpreadsheetFormulas;
-import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.util.function.UnaryOperator;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sys.JenaSystem;
@@ -30,10 +29,10 @@ public enum OutputFormat {
     TURTLE,
     NTRIPLES;
 
-    public ResultPrinter createPrinter(QueryEvent.Accepted accepted, PrintStream output) {
+    ResultPrinter createPrinter(QueryEvent.Accepted accepted, PrintStream output) {
         if (this == NDJSON) {
-            return event -> output.println(Terminal.escapeForStandardOutput(
-                    Json.MAPPER.valueToTree(event).toString()));
+            return event ->
+                    output.println(Terminal.escapeForStandardOutput(new String(Json.encodeValue(event), UTF_8)));
         }
         if (this == TABLE || (this == AUTO && Terminal.isStandardOutput())) {
             return new TablePrinter(output, !accepted.ordered(), Terminal.getWidth());
@@ -42,21 +41,8 @@ public enum OutputFormat {
         Lang language = accepted.form() == QueryForm.SELECT || accepted.form() == QueryForm.ASK
                 ? selectResultLanguage()
                 : selectGraphLanguage();
-        RankedRows rows = new RankedRows();
-        return event -> {
-            if (event instanceof QueryEvent.Row row) {
-                rows.addRow(row);
-            } else if (event instanceof QueryEvent.End end) {
-                ByteArrayOutputStream results = new ByteArrayOutputStream();
-                ResultWriter.writeResults(
-                        accepted,
-                        end.status(),
-                        this == CSV ? rows.streamRows().map(SpreadsheetFormulas::escapeRow) : rows.streamRows(),
-                        language,
-                        results);
-                output.print(Terminal.escapeForStandardOutput(results.toString(UTF_8)));
-            }
-        };
+        return new SerializingPrinter(
+                accepted, language, this == CSV ? SpreadsheetFormulas::escapeRow : UnaryOperator.identity(), output);
     }
 
     private Lang selectResultLanguage() {

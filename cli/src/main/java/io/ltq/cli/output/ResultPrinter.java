@@ -6,4 +6,9 @@ import io.ltq.api.QueryEvent;
 @FunctionalInterface
 public interface ResultPrinter {
     void printEvent(QueryEvent event);
+
+    /** Returns false if a row event prints nothing, because the rows are printed at the end. */
+    default boolean printsRowsOnArrival() {
+        return true;
+    }
 }

@@ -50,6 +50,11 @@ public final class TablePrinter implements ResultPrinter {
         }
     }
 
+    @Override
+    public boolean printsRowsOnArrival() {
+        return printsOnArrival;
+    }
+
     private void printRow(Map<String, RdfTerm> row) {
         printCells(variable -> {
             RdfTerm term = row.get(variable);

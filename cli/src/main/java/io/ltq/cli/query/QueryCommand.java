@@ -1,7 +1,5 @@
 package io.ltq.cli.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ltq.api.Completeness;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
@@ -12,6 +10,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
 import io.ltq.api.client.LtqClient;
 import io.ltq.cli.ExitCodes;
+import io.ltq.cli.output.BufferedPrinter;
 import io.ltq.cli.output.EventPrinter;
 import io.ltq.cli.output.OutputFormat;
 import io.ltq.cli.output.Terminal;
@@ -20,7 +19,6 @@ import io.ltq.embedded.EmbeddedQuery;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.fetch.FetchOptions;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -120,25 +118,28 @@ public final class QueryCommand implements Callable<Integer> {
         }
     }
 
+    @SuppressWarnings("ClosingStandardOutputStreams") // Closing the printer only flushes its stream.
     private int printExecution(Execution execution) {
-        PrintStream output = new PrintStream(System.out, true, UTF_8);
         try (QueryStream events = execution.events()) {
             QueryEvent.Accepted accepted = (QueryEvent.Accepted) Objects.requireNonNull(events.readEvent());
             if (serverOptions.hasServers()) {
                 System.err.println("Query " + Terminal.escapeText(accepted.id()));
             }
-            EventPrinter printer =
-                    new EventPrinter(format.createPrinter(accepted, output), System.err, Terminal.isStandardError());
-            printer.printEvent(accepted);
-            for (QueryEvent event : events) {
-                printer.printEvent(event);
-                if (output.checkError()) {
-                    throw new IllegalStateException("cannot write to standard output");
-                } else if (event instanceof QueryEvent.Failure failure) {
-                    throw new LtqException(failure.code(), failure.detail());
-                } else if (event instanceof QueryEvent.End end) {
-                    return reportEnd(execution, accepted, end);
-                }
+            try (BufferedPrinter results = new BufferedPrinter(format, accepted, System.out)) {
+                EventPrinter printer = new EventPrinter(results, System.err, Terminal.isStandardError());
+                printer.printEvent(accepted);
+                return reportEnd(execution, accepted, printUntilEnd(events, printer));
+            }
+        }
+    }
+
+    private static QueryEvent.End printUntilEnd(QueryStream events, EventPrinter printer) {
+        for (QueryEvent event : events) {
+            printer.printEvent(event);
+            if (event instanceof QueryEvent.Failure failure) {
+                throw new LtqException(failure.code(), failure.detail());
+            } else if (event instanceof QueryEvent.End end) {
+                return end;
             }
         }
         throw new IllegalStateException("the event stream stopped before the query's end");

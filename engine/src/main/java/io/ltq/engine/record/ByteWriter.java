@@ -6,8 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.api.Json;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** A growing buffer with the primitive encodings of the log format. {@link ByteReader} is its inverse. */
@@ -64,11 +62,7 @@ final class ByteWriter {
     }
 
     void writeJson(Object value) {
-        try {
-            writeBytes(Json.MAPPER.writeValueAsBytes(value));
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot encode " + value.getClass().getName(), e);
-        }
+        writeBytes(Json.encodeValue(value));
     }
 
     /** Writes {@code term} without its first {@code sharedLength} bytes, which the reader takes from a base term. */

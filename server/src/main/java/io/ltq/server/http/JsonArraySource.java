@@ -1,5 +1,6 @@
 package io.ltq.server.http;
 
+import io.ltq.api.Json;
 import io.vertx.core.buffer.Buffer;
 import java.util.Iterator;
 import java.util.function.Predicate;
@@ -18,7 +19,7 @@ public final class JsonArraySource<T> implements ResponsePump.Source {
     public JsonArraySource(Object envelope, Iterator<T> elements, Predicate<T> filter) {
         this.elements = elements;
         this.filter = filter;
-        pendingEnvelope = JsonBodies.encodeValue(envelope);
+        pendingEnvelope = Json.encodeValue(envelope);
     }
 
     @Override
@@ -33,7 +34,7 @@ public final class JsonArraySource<T> implements ResponsePump.Source {
         }
         T element = elements.next();
         if (filter.test(element)) {
-            chunk.appendString(separator).appendBytes(JsonBodies.encodeValue(element));
+            chunk.appendString(separator).appendBytes(Json.encodeValue(element));
             separator = ",\n";
         }
         return ResponsePump.Availability.MORE_AVAILABLE;

@@ -21,7 +21,6 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.vertx.core.buffer.Buffer;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -37,16 +36,8 @@ public final class JsonBodies {
 
     private JsonBodies() {}
 
-    public static byte[] encodeValue(Object value) {
-        try {
-            return Json.MAPPER.writeValueAsBytes(value);
-        } catch (JsonProcessingException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
     static Buffer encodeLine(Object value) {
-        return Buffer.buffer(encodeValue(value)).appendString("\n");
+        return Buffer.buffer(Json.encodeValue(value)).appendString("\n");
     }
 
     /** Decodes a JSON object as {@code type}, or throws {@code invalid_request}. */

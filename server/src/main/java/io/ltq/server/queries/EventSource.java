@@ -1,11 +1,11 @@
 package io.ltq.server.queries;
 
+import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.EventCursor;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ContentNegotiation;
-import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.ResponsePump;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -62,6 +62,6 @@ final class EventSource implements ResponsePump.Source {
         if (serverSentEvents) {
             chunk.appendString(event instanceof QueryEvent.Row row ? "id: " + row.offset() + "\ndata: " : "data: ");
         }
-        chunk.appendBytes(JsonBodies.encodeValue(event)).appendString(serverSentEvents ? "\n\n" : "\n");
+        chunk.appendBytes(Json.encodeValue(event)).appendString(serverSentEvents ? "\n\n" : "\n");
     }
 }

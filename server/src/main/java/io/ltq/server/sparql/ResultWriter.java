@@ -19,7 +19,7 @@ import org.apache.jena.sparql.engine.binding.BindingBuilder;
 import org.apache.jena.sparql.exec.RowSetStream;
 import org.apache.jena.sparql.resultset.ResultsWriter;
 
-/** Serializes the rows of a query with Jena's writers. */
+/** Serializes the rows of a query in the standard formats. */
 public final class ResultWriter {
     private ResultWriter() {}
 
@@ -55,6 +55,10 @@ public final class ResultWriter {
 
     private static void writeTable(
             List<String> variables, Stream<Map<String, RdfTerm>> rows, Lang language, OutputStream output) {
+        if (language.equals(ResultSetLang.RS_JSON)) {
+            JsonTableWriter.writeTable(variables, rows.iterator(), output);
+            return;
+        }
         Stream<Binding> bindings = (language.equals(ResultSetLang.RS_XML)
                         ? rows.map(ResultWriter::escapeXmlDatatypes)
                         : rows)

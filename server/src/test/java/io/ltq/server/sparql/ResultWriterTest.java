@@ -13,11 +13,13 @@ import io.ltq.engine.rdf.TermEncoding;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.sparql.resultset.ResultsReader;
@@ -53,14 +55,47 @@ class ResultWriterTest {
         assertThat(graph.stream().map(Triple::getSubject).distinct()).hasSize(1);
     }
 
+    @Test
+    void preservesEveryTermOfJsonTable() {
+        List<RdfTerm> terms = new ArrayList<>(OBJECTS);
+        terms.add(RdfTerm.ofLiteral("\0\\\uD83D\uDE00", null, "ar--rtl"));
+        InputStream body =
+                writeRows(QueryForm.SELECT, ResultFormat.JSON, terms.stream().map(term -> Map.of("object", term)));
+        assertThat(parseColumn(ResultFormat.JSON, body))
+                .isEqualTo(terms.stream().map(TermEncoding::toNode).toList());
+    }
+
+    @Test
+    void preservesUnboundVariablesAndIdentityOfBlankNodesInJsonTable() {
+        Map<String, RdfTerm> first = Map.of("object", RdfTerm.ofBlankNode("first"));
+        Map<String, RdfTerm> second = Map.of("object", RdfTerm.ofBlankNode("second"));
+        List<Node> nodes = parseColumn(
+                ResultFormat.JSON,
+                writeRows(QueryForm.SELECT, ResultFormat.JSON, Stream.of(first, second, first, Map.of())));
+        assertThat(nodes.get(0))
+                .matches(Node::isBlank)
+                .isNotEqualTo(nodes.get(1))
+                .isEqualTo(nodes.get(2));
+        assertThat(nodes.get(3)).isNull();
+    }
+
+    @Test
+    void leavesJsonTableUnterminatedAfterFailure() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        Stream<Map<String, RdfTerm>> rows = Stream.generate(() -> {
+            throw new IllegalStateException("cannot decode the row");
+        });
+        assertThatThrownBy(() -> JsonTableWriter.writeTable(List.of("object"), rows.iterator(), output))
+                .isInstanceOf(IllegalStateException.class);
+        assertThat(output.toByteArray()).endsWith('[');
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"JSON", "XML"})
     void preservesDatatypeWithMarkup(ResultFormat format) {
         RdfTerm term = RdfTerm.ofLiteral("a", "urn:a&b\"/></binding></result><result><binding name='x", null);
         InputStream body = writeRows(QueryForm.SELECT, format, Stream.of(Map.of("object", term)));
-        assertThat(ResultsReader.create().lang(format.getLanguage()).build().readRowSet(body).stream()
-                        .map(row -> row.get("object")))
-                .containsExactly(TermEncoding.toNode(term));
+        assertThat(parseColumn(format, body)).containsExactly(TermEncoding.toNode(term));
     }
 
     @ParameterizedTest
@@ -84,6 +119,12 @@ class ResultWriterTest {
 
     private static Map<String, RdfTerm> createRow(RdfTerm subject, RdfTerm predicate, RdfTerm object) {
         return Map.of("subject", subject, "predicate", predicate, "object", object);
+    }
+
+    private static List<Node> parseColumn(ResultFormat format, InputStream body) {
+        return ResultsReader.create().lang(format.getLanguage()).build().readRowSet(body).stream()
+                .map(row -> row.get("object"))
+                .toList();
     }
 
     private static Graph writeAndParseGraph(ResultFormat format, Stream<Map<String, RdfTerm>> rows) {
