@@ -95,6 +95,21 @@ kept open, most end 5 to 6 s after the fault: the 2 s until the first permits, p
 
 An owner retains nothing while it has no lease. It may then be the node that is cut off, and would replay timeouts that no pod caused.
 
+### Decoding after a hub query
+
+The history was first decoded on the lost connection's event loop. To measure that, one owner with a heap of 8 GiB and two peers answered
+300,000 requests of one query with bodies of 200 bytes, and then lost that executor. A task ran on its loop every millisecond. Each run had a
+new JVM, as cold as this code is in a node; other load ran on the machine.
+
+| Decoding | Longest gap between two tasks, ms |
+| --- | --- |
+| On the event loop, six runs | 487-1,025 |
+| On another thread, three runs | 78-133, equal to the time in garbage collection |
+
+Peers take a silence of 500 ms for a stall, so decoding now has its own pool. The parsers' pool was rejected, because resumed queries
+fill it at the same moment. All 300,000 results were replayed in every run. A query that resumes before the decoding has ended fetches
+again, as it would without replay.
+
 ## Not built
 
 - Keeping the elapsed part of the deadline. A resumed query would end sooner only by skipping documents.

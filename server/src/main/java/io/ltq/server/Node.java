@@ -97,8 +97,15 @@ final class Node implements AutoCloseable {
                 config.self().peerPort(),
                 config.api().certificates(),
                 options.cluster.getMaxFlushInterval());
+        Executor historyDecoders = resources.addPool(ThreadPools.createCpuPool("ltq-replay"));
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
-                peerConfig, membership, LocalFetcher.of(podFetcher), () -> loadSource.get(), networkLoops, time));
+                peerConfig,
+                membership,
+                LocalFetcher.of(podFetcher),
+                () -> loadSource.get(),
+                networkLoops,
+                historyDecoders,
+                time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
         engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, time, this::selectEventLoop, parsers);
 

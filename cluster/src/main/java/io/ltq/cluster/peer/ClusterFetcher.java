@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
      * Binds the peer port and starts to follow {@code membership}.
      *
      * @param loadSupplier returns the load report for other nodes; called on the event loops
+     * @param backgroundExecutor decodes the result history of a lost connection
      */
     public static ClusterFetcher start(
             PeerConfig config,
@@ -54,9 +56,11 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             LocalFetcher localFetcher,
             Supplier<byte[]> loadSupplier,
             EventLoopGroup eventLoops,
+            Executor backgroundExecutor,
             TimeSource time)
             throws IOException {
-        TransportContext context = new TransportContext(membership, loadSupplier, new PeerCounters(), time);
+        TransportContext context =
+                new TransportContext(membership, loadSupplier, new PeerCounters(), backgroundExecutor, time);
         ClusterFetcher fetcher = new ClusterFetcher(config, context, localFetcher, eventLoops);
         fetcher.port = fetcher.network.start(fetcher.router::processChanges);
         return fetcher;

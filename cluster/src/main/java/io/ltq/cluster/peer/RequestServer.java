@@ -17,9 +17,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,53 +148,58 @@ final class RequestServer {
 
     void closeSessions() {
         // Without a lease this node may be the one that is cut off, and then its timeouts are not the pods' fault.
-        if (!sessions.isEmpty() && context.membership().hasLease()) {
-            retainSessions();
+        boolean hasLease = context.membership().hasLease();
+        Map<Long, RetainedSession> retainedById = new HashMap<>();
+        for (ServedSession session : sessions.values()) {
+            if (hasLease && session.fetchContext.queryHash() != FetchContext.NO_QUERY_HASH) {
+                retainedById.put(session.id, new RetainedSession(session.fetchContext, session.localSession));
+            } else {
+                session.localSession.close();
+            }
         }
-        sessions.values().stream()
-                .filter(session -> session.retained == null)
-                .forEach(session -> session.localSession.close());
-        history.clearHistory();
+        if (retainedById.isEmpty()) {
+            history.clearHistory();
+        } else {
+            retainSessions(retainedById);
+        }
         sessions.clear();
         announcedBodies.clear();
     }
 
-    private void retainSessions() {
-        Map<Long, RetainedSession> sessionsById = sessions.values().stream()
-                .filter(session -> session.fetchContext.queryHash() != FetchContext.NO_QUERY_HASH)
-                .collect(Collectors.toMap(
-                        session -> session.id,
-                        session -> new RetainedSession(session.fetchContext, session.localSession)));
-        history.restoreSessions(sessionsById, new FetchCodec()::readResult);
-        sessionsById.forEach((sessionId, retained) -> {
-            localFetcher.retainSession(retained);
-            sessions.get(sessionId.longValue()).retained = retained;
-        });
+    /** Passes the history to another thread, because decoding that of a large query would stall the event loop. */
+    private void retainSessions(Map<Long, RetainedSession> retainedById) {
+        CompletableFuture<Void> restored = CompletableFuture.runAsync(
+                        () -> history.restoreSessions(retainedById, new FetchCodec()::readResult),
+                        context.backgroundExecutor())
+                .whenComplete((unused, failure) -> {
+                    history.clearHistory();
+                    retainedById.values().forEach(localFetcher::retainSession);
+                });
+        retainedById.forEach((sessionId, retained) ->
+                sessions.get(sessionId.longValue()).retained = restored.thenApply(unused -> retained));
     }
 
     private final class ServedSession {
         private final long id;
         private final FetchContext fetchContext;
-        private final long acceptedAtNanos;
         private final FetchSession localSession;
         private int unflushedRequestCount;
         private long reportedDelayNanos;
 
-        /** Receives the results once the connection is lost. */
-        private volatile @Nullable RetainedSession retained;
+        /** Receives the results once the connection is lost; completes when the history is decoded. */
+        private volatile @Nullable CompletableFuture<RetainedSession> retained;
 
         ServedSession(long id, FetchContext fetchContext) {
             this.id = id;
             this.fetchContext = fetchContext;
-            this.acceptedAtNanos = fetchContext.acceptedAtNanos();
             this.localSession = localFetcher.openSession(fetchContext, this::queueResult, this::queueReturn);
         }
 
         /** Runs on any thread. */
         private void queueResult(int requestNumber, FetchResult result) {
-            RetainedSession receiver = retained;
+            CompletableFuture<RetainedSession> receiver = retained;
             if (receiver != null) {
-                receiver.addResult(requestNumber, result);
+                receiver.thenAccept(session -> session.addResult(requestNumber, result));
                 return;
             }
             connection.sendMessage(
@@ -214,12 +220,12 @@ final class RequestServer {
                 announcedBodies.put(bodyId, document.body());
                 startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
                 output.writeLong(bodyId).writeInt(document.body().length);
-                codec.writeResult(output, document.withBody(NO_BODY, null), acceptedAtNanos);
+                codec.writeResult(output, document.withBody(NO_BODY, null), fetchContext.acceptedAtNanos());
                 // The history omits this frame.
                 codec.resetContentType();
             } else {
                 startIndex = beginReply(output, Frames.RESULT, requestNumber);
-                codec.writeResult(output, result, acceptedAtNanos);
+                codec.writeResult(output, result, fetchContext.acceptedAtNanos());
             }
             Frames.endFrame(output, startIndex);
         }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
@@ -65,13 +66,20 @@ final class PeerTestCluster implements AutoCloseable {
         final Set<Member> reportedMembers = ConcurrentHashMap.newKeySet();
         final long clockOffsetNanos;
         volatile boolean hasLease = true;
+        volatile Executor backgroundExecutor = Runnable::run;
         private final Member self;
 
         private Node(int index, PeerConfig config, LocalFetcher localFetcher, int threadCount) throws IOException {
             clockOffsetNanos = Duration.ofDays(index).toNanos();
             eventLoops = Transports.createEventLoopGroup(threadCount, "node-" + index);
             fetcher = ClusterFetcher.start(
-                    config, this, localFetcher, () -> new byte[] {(byte) (100 + index)}, eventLoops, this);
+                    config,
+                    this,
+                    localFetcher,
+                    () -> new byte[] {(byte) (100 + index)},
+                    eventLoops,
+                    task -> backgroundExecutor.execute(task),
+                    this);
             self = new Member("node-" + index, 1, "127.0.0.1", fetcher.getPort(), 0, "unused");
         }
 

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,6 +144,32 @@ class ResultReplayTest {
         assertThat(fetchDocuments(
                         successor, createContext(successor, "user", "token").withQueryId("query"), 1))
                 .containsExactly(timeout);
+    }
+
+    @Test
+    void decodesHistoryOffTheEventLoopAndKeepsResultThatArrivesMeanwhile() throws InterruptedException {
+        List<Runnable> backgroundTasks = new CopyOnWriteArrayList<>();
+        owner.backgroundExecutor = backgroundTasks::add;
+        List<FetchResult> expected = List.of(new FetchResult.Denied(403), new FetchResult.Missed(Reason.TIMEOUT, 0));
+        List<FetchResult> delivered = new CopyOnWriteArrayList<>();
+        FetchSession session = executor.fetcher.openSession(
+                createContext(executor, "user", "token").withQueryId("query"),
+                (requestId, result) -> delivered.add(result));
+        session.requestDocument(0, ORIGIN + "/pod/0", FetchPriority.NORMAL);
+        session.requestDocument(1, ORIGIN + "/pod/1", FetchPriority.NORMAL);
+        session.flushRequests();
+        ownerPods.takeRequest().complete(expected.get(0));
+        ScriptedFetcher.Request openRequest = ownerPods.takeRequest();
+        await().atMost(TIMEOUT).until(() -> delivered.size() == 1);
+        ownerPods.requestHandler = request -> request.complete(FETCHED_AGAIN);
+        loseExecutor();
+        FetchContext resumed = createContext(successor, "user", "token").withQueryId("query");
+
+        openRequest.complete(expected.get(1));
+        assertThat(fetchDocuments(successor, resumed, 2)).containsOnly(FETCHED_AGAIN);
+        backgroundTasks.forEach(Runnable::run);
+
+        assertThat(fetchDocuments(successor, resumed, 2)).isEqualTo(expected);
     }
 
     @Test

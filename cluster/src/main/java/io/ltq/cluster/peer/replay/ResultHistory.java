@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that an owner has recently read from one connection and the results that it has sent, large bodies aside.
- * They are decoded only if the connection is lost. Confined to the connection's event loop.
+ * They are decoded only if the connection is lost. Confined to the connection's event loop until then, and to one
+ * background task afterwards.
  */
 public final class ResultHistory {
     /** The limit for all connections of a node. */
