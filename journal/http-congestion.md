@@ -98,6 +98,9 @@ at 1.02-1.03 times its floor without `OverloadControl` (21961cf), and at 4.9-7.0
 A control that mistakes a healthy server for an overloaded one costs more than it gains, so it exists only in history, up to that commit.
 The deadline extension and `PoolBacklog` stay, for a node at its connection limit. Another attempt should first pass this benchmark.
 
+No test had noticed the slowdown. `PoolConcurrencyTest` now does, without comparing times: after slow responses, and beside stalled pods, its
+server answers only once 200 requests are open. At e67bb41 it had received 115 when the test gave up.
+
 ### What remains
 - A starved HTTP/1.1 server still gets ever more connections, and its pods are listed as `timeout`.
 - A deployment with one provider, or only wildcard hosts, gets the extensions but no `busy`.

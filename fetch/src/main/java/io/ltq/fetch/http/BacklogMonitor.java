@@ -60,7 +60,6 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
                     pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
-            pool.requestDispatch();
             pool.removeIfUnused();
         }
     }

@@ -2,7 +2,6 @@ package io.ltq.fetch.http;
 
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.http.congestion.PoolBacklog;
-import io.ltq.fetch.pod.OriginSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What the HTTP clients of all event loops share: TLS contexts and the process-wide limits. Thread-safe. */
 public final class ClientResources {
     final TlsContexts tlsContexts;
-    final OriginSet directOrigins;
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicLong availableBodyBytes;
@@ -19,7 +17,6 @@ public final class ClientResources {
 
     public ClientResources(FetchConfig config) {
         this.config = config;
-        directOrigins = config.directOrigins();
         tlsContexts = new TlsContexts(config.extraCaCertificates());
         availableBodyBytes = new AtomicLong(
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));
@@ -37,6 +34,10 @@ public final class ClientResources {
 
     void reportBacklog(PodHttpClient client, PoolBacklog backlog) {
         backlogsByClient.put(client, backlog);
+    }
+
+    boolean isDirectOrigin(String origin) {
+        return config.directOrigins().contains(origin);
     }
 
     int getMaxConnectionCount() {

@@ -57,7 +57,7 @@ final class Http2Connection extends Connection {
 
     Http2Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
-        direct = client.resources.directOrigins.contains(pool.rules.origin());
+        direct = client.resources.isDirectOrigin(pool.rules.origin());
         encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
         channel.pipeline().addLast(new Http2Reader(this));
         channel.writeAndFlush(Http2Frames.writePreface(channel.alloc().ioBuffer()));
