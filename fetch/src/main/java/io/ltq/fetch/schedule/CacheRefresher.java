@@ -12,6 +12,7 @@ import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.cache.CacheDirectives;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.PodLocator;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -45,11 +46,15 @@ final class CacheRefresher {
     /** Times are on the running clock. */
     private static final class Entry {
         final DocumentUrl url;
+        /** The policy under which {@link #url} belongs to this event loop. Under any other, its refresh is routed again. */
+        final PodLocator locator;
+
         long lastUseNanos;
         long dueNanos;
 
-        Entry(DocumentUrl url) {
-            this.url = url;
+        Entry(Waiter waiter) {
+            url = waiter.url;
+            locator = waiter.locator;
         }
     }
 
@@ -70,21 +75,21 @@ final class CacheRefresher {
         this.scheduler = scheduler;
     }
 
-    /** Records that {@code response} has served a request near a seed. */
-    void recordUse(DocumentUrl url, PodResponse response) {
+    /** Records that {@code response} has served {@code waiter}, whose document is near a seed. */
+    void recordUse(Waiter waiter, PodResponse response) {
         CacheDirectives directives = response.directives();
         if (!(response.result() instanceof FetchResult.Fetched fetched)
                 || !(response.canStandIn() || (directives.declaredPublic() && directives.shareable()))
                 || SECONDS.toNanos(directives.lifetimeSeconds()) < MIN_LIFETIME_NANOS) {
             return;
         }
-        Entry entry = entriesByUrl.get(url.text());
+        Entry entry = entriesByUrl.get(waiter.url.text());
         if (entry == null) {
             if (entriesByUrl.size() == MAX_DOCUMENT_COUNT) {
                 return;
             }
-            entry = new Entry(url);
-            entriesByUrl.put(url.text(), entry);
+            entry = new Entry(waiter);
+            entriesByUrl.put(waiter.url.text(), entry);
             scheduleRefresh(entry, fetched);
         }
         entry.lastUseNanos = scheduler.clock.getNanos();
@@ -133,7 +138,7 @@ final class CacheRefresher {
         FetchPriority priority = scheduler.clock.getNanos() - entry.lastUseNanos < LEAD_TIME_NANOS
                 ? FetchPriority.NORMAL
                 : FetchPriority.BACKGROUND;
-        Waiter waiter = new Waiter(requester, 0, entry.url, scheduler.host.getLocator(), priority);
+        Waiter waiter = new Waiter(requester, 0, entry.url, entry.locator, priority);
         waiter.keepsFresh = true;
         scheduler.counters.addCount(FetchCounter.REFRESHES, 1);
         scheduler.host.resubmitWaiter(waiter);

@@ -120,7 +120,7 @@ final class RequestCoalescer {
 
     private void serveWaiter(Waiter waiter, PodResponse response) {
         if (waiter.priority.isNearSeed()) {
-            scheduler.refresher.recordUse(waiter.url, response);
+            scheduler.refresher.recordUse(waiter, response);
         }
         scheduler.outcomes.completeWaiter(waiter, response.result());
     }

@@ -87,6 +87,21 @@ class CacheRefreshTest {
         assertThat(fetchProfile("bob").getBody()).isEqualTo("Bearer bob");
     }
 
+    /** The pod may now belong to another event loop, whose limiter would not count a request from this one. */
+    @Test
+    void routesRefreshAgainAfterPodPatternsChange() {
+        fetchProfile("alice");
+        runOtherLoad(5);
+        List<Arrival> earlierArrivals = listProfileArrivals();
+
+        pods.locator =
+                SimulatedPods.createLocator(List.of(SimulatedPods.ORIGIN + "/*/*/"), List.of(SimulatedPods.ORIGIN));
+        runOtherLoad(10);
+
+        assertThat(listProfileArrivals()).isEqualTo(earlierArrivals);
+        assertThat(pods.relocatedPaths).containsExactly(PROFILE);
+    }
+
     @Test
     void boundsRefreshesByShareOfDemand() {
         runLoad(60, FetchPriority.NEAR_SEED);

@@ -80,6 +80,9 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     final Random random;
     final List<Arrival> arrivals = new ArrayList<>();
+    /** The paths of the waiters that a fetch loop would route to their pod's loop again, after a change of the policy. */
+    final List<String> relocatedPaths = new ArrayList<>();
+
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
     Function<Arrival, Reply> responder = arrival -> Reply.of(200, 100);
@@ -219,7 +222,11 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     @Override
     public void resubmitWaiter(Waiter waiter) {
-        runAfter(0, () -> scheduler.submitWaiter(waiter));
+        if (waiter.updateLocation(locator)) {
+            relocatedPaths.add(waiter.url.text().substring(ORIGIN.length()));
+        } else {
+            runAfter(0, () -> scheduler.submitWaiter(waiter));
+        }
     }
 
     @Override
