@@ -58,8 +58,8 @@ final class Pod {
     /** Until when background requests get no permit; see {@link PermitReserve}. */
     long reservedUntilNanos;
 
-    /** The session that has asked for this pod, while there is exactly one. */
-    private @Nullable Requester onlyRequester;
+    /** The last session that asked for this pod, or 0. A reference would retain its query for as long as a pause lasts. */
+    private long lastRequesterId;
 
     private boolean hasSeveralRequesters;
 
@@ -146,10 +146,8 @@ final class Pod {
     }
 
     void recordRequester(Requester requester) {
-        if (!hasSeveralRequesters && !requester.equals(onlyRequester)) {
-            hasSeveralRequesters = onlyRequester != null;
-            onlyRequester = hasSeveralRequesters ? null : requester;
-        }
+        hasSeveralRequesters |= lastRequesterId != 0 && lastRequesterId != requester.id;
+        lastRequesterId = requester.id;
     }
 
     boolean hasSeveralRequesters() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.fetch.credential.Credential;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class Requester {
     /** A server controls how fast its connections become free, so it must not extend a deadline without bound. */
     private static final long MAX_POOL_DELAY_NANOS = SECONDS.toNanos(60);
+
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    /** Positive, and unique in this process. */
+    final long id = LAST_ID.incrementAndGet();
 
     final FetchContext context;
     final @Nullable Credential credential;

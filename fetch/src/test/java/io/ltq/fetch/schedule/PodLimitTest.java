@@ -3,12 +3,14 @@ package io.ltq.fetch.schedule;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.ltq.api.Reason;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -267,6 +269,20 @@ class PodLimitTest {
 
         assertThat(demand.getReason()).isEqualTo(Reason.POD_RATE_LIMIT);
         assertThat(demand.getWaitMs()).isLessThan(20);
+    }
+
+    /** A session refers to its credential and, through its listener, to its whole query. */
+    @Test
+    void pausedPodRetainsNoSession() {
+        pods.responder = arrival -> Reply.of(429, 10, "retry-after", "600");
+        WeakReference<Requester> session = new WeakReference<>(pods.fetchDocument("alice", "/pod/doc").requester);
+        pods.runFor(5000);
+
+        await().until(() -> {
+            System.gc();
+            return session.refersTo(null);
+        });
+        assertThat(pods.scheduler.containsPod(SimulatedPods.ORIGIN + "/pod")).isTrue();
     }
 
     @Test
