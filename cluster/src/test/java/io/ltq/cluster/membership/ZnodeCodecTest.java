@@ -3,10 +3,15 @@ package io.ltq.cluster.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Registration;
+import io.ltq.fetch.FetchPolicy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,5 +32,27 @@ class ZnodeCodecTest {
         assertThat(ZnodeCodec.decodeView(znode.toByteArray()).listRegistrations())
                 .map(Registration::maxInTransitCount)
                 .containsExactly(10);
+    }
+
+    /** ZooKeeper refuses a znode above 1 MiB, after which no member could be added or removed. */
+    @Test
+    void policyUpdatesLeaveViewFarBelowZnodeLimit() {
+        Random random = new Random(1);
+        List<FetchPolicy> policies =
+                Stream.generate(() -> createPolicy(random)).limit(150).toList();
+        ClusterView view = ClusterView.createEmpty("cluster", policies.get(0));
+
+        for (FetchPolicy policy : policies.subList(1, policies.size())) {
+            view = view.withUpdatedPolicy(policy);
+        }
+
+        assertThat(ZnodeCodec.encodeView(view).length).isLessThan(512 * 1024);
+        assertThat(view.replacedPolicies()).startsWith(policies.get(0)).containsAll(policies.subList(130, 149));
+    }
+
+    private static FetchPolicy createPolicy(Random random) {
+        List<String> podPatterns =
+                random.longs(1000).mapToObj("https://%x.example/*/"::formatted).toList();
+        return new FetchPolicy(podPatterns, List.of(), List.of(), List.of(), true);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public record ClusterView(
         List<FetchPolicy> replacedPolicies,
         Layout layout,
         List<RetiredLayout> retiredLayouts) {
+    /** Keeps the compressed view far below ZooKeeper's limit of 1 MiB, above which no change could be stored. */
+    private static final int MAX_REPLACED_POLICY_CHARACTERS = 1_000_000;
+
     /** Maps what is known about a sender under {@code layout} to its new value, or to null to forget the sender. */
     @FunctionalInterface
     interface SenderUpdate {
@@ -155,11 +159,14 @@ public record ClusterView(
 
     /** Sets the policy at an operator's request. */
     public ClusterView withUpdatedPolicy(FetchPolicy newPolicy) {
-        return withPolicy(
-                newPolicy,
-                Stream.concat(replacedPolicies.stream(), Stream.of(policy.policy()))
-                        .distinct()
-                        .toList());
+        List<FetchPolicy> replaced = Stream.concat(replacedPolicies.stream(), Stream.of(policy.policy()))
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        // The first is the policy with which the cluster started, so nodes are most likely to be configured with it.
+        while (replaced.size() > 2 && replaced.toString().length() > MAX_REPLACED_POLICY_CHARACTERS) {
+            replaced.remove(1);
+        }
+        return withPolicy(newPolicy, List.copyOf(replaced));
     }
 
     /** Sets the policy from the options of the first node of a restarted cluster. */
