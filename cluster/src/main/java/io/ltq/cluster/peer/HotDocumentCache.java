@@ -105,7 +105,8 @@ final class HotDocumentCache {
         return hash & (SLOT_COUNT - 1);
     }
 
+    /** Never 0, which stands for an unused slot. */
     private static byte toFingerprint(int hash) {
-        return (byte) (hash >>> 24);
+        return (byte) Math.max(1, hash >>> 24);
     }
 }

@@ -1,0 +1,28 @@
+package io.ltq.cluster.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Access;
+import io.ltq.engine.spi.FetchResult.Fetched;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HotDocumentCacheTest {
+    private static final Fetched DOCUMENT =
+            new Fetched(new byte[1], "text/turtle", new byte[32], Access.ANONYMOUS, 0, 0, Long.MAX_VALUE);
+
+    @Test
+    void admitsNoDocumentAtItsFirstArrival() {
+        HotDocumentCache cache = new HotDocumentCache();
+        List<String> urls = IntStream.range(0, 2000)
+                .mapToObj(index -> PeerTestCluster.ORIGIN + "/pod/" + index)
+                .toList();
+
+        urls.forEach(url -> cache.offerDocument(url, null, DOCUMENT));
+
+        assertThat(urls)
+                .filteredOn(url -> cache.findDocument(url, null) != null)
+                .isEmpty();
+    }
+}
