@@ -25,8 +25,9 @@ write per second, and up to a second whenever a node starts.
 
 An age stood still between two readings of the count, which made it up to a second too low. It now includes the local time since
 the last reading. The rest of the error remains: two nodes know the count only to within its write interval. Exact expiry would need
-that interval to be zero, and rounding the other way would delete results early. The node that ended a query is exact while it has the
-query in memory.
+that interval to be zero, and rounding the other way would delete results early. The node that ended a query was believed to be
+exact. It was not: once its cached copy had expired, it read the log and took that age. It now remembers the time of each end beyond
+retention, and it serves all calls for its queries while it is a member. The error remains only for the queries of a stopped node.
 
 A starting node first rewrites the count unchanged. Otherwise it could stamp a record with a count from before a long outage of
 the coordinators, just before another node adds that whole outage.

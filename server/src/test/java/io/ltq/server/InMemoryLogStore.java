@@ -26,6 +26,11 @@ final class InMemoryLogStore implements QueryLogStore {
         private boolean fenced;
         private long appendedAtNanos;
 
+        /** Lowers the reported age, as the cluster clock may. */
+        synchronized void underestimateAge(Duration error) {
+            appendedAtNanos += error.toNanos();
+        }
+
         synchronized LogWriter getWriter() {
             return writer;
         }

@@ -208,6 +208,19 @@ class QueryRoutingTest {
     }
 
     @Test
+    void expiresAQueryOnTimeWhileItsExecutorRuns() {
+        Reply original = executor.client().runQuery(selectValues("3"));
+        await().until(() -> executor.localQueries().listRunningQueries().isEmpty());
+        cluster.underestimateLogAge(original.getJson().path("id").asText(), Duration.ofMinutes(1));
+
+        cluster.clock.advanceTime(TestCluster.RETENTION);
+
+        for (TestNode node : List.of(executor, peer)) {
+            node.client().get(original.getHeader("Location")).assertProblem(ErrorCode.QUERY_NOT_FOUND, "retention");
+        }
+    }
+
+    @Test
     void retainsAQueryThroughAStepOfTheWallClock() {
         String path = executor.client().runQuery(selectValues("3")).getHeader("Location");
         await().until(executor.service()::isIdle);

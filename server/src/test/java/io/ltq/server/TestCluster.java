@@ -37,7 +37,8 @@ final class TestCluster implements AutoCloseable {
     static final String CORS_ORIGIN = "https://app.example";
 
     /** A started node, with a client that is signed in as alice. */
-    record TestNode(Member member, ApiClient client, QueryService service, Readiness readiness) {}
+    record TestNode(
+            Member member, ApiClient client, QueryService service, Readiness readiness, LocalQueries localQueries) {}
 
     final FakePods pods = new FakePods();
     final OffsetClock clock = new OffsetClock();
@@ -72,8 +73,9 @@ final class TestCluster implements AutoCloseable {
                         () -> new PoolLoad(false, 0))));
         MeterRegistry registry = new SimpleMeterRegistry();
         ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock), readiness);
-        QueryService service = resources.addResource(
-                new QueryService(cluster, engine, admission, new LocalQueries(RETENTION, 0, clock), registry));
+        LocalQueries localQueries = new LocalQueries(RETENTION, 0, clock);
+        QueryService service =
+                resources.addResource(new QueryService(cluster, engine, admission, localQueries, registry));
         ApiServer server = resources.addResource(new ApiServer(
                 new ApiConfig(self.host(), port, self.forwardPort(), List.of(CORS_ORIGIN), null, certificates),
                 registry));
@@ -89,7 +91,12 @@ final class TestCluster implements AutoCloseable {
             throw new UncheckedIOException(exception);
         }
         members.add(self);
-        return new TestNode(self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness);
+        return new TestNode(
+                self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
+    }
+
+    void underestimateLogAge(String queryId, Duration error) {
+        logs.get(queryId).underestimateAge(error);
     }
 
     int getClaimCount(String queryId) {

@@ -1,5 +1,7 @@
 package io.ltq.server.directory;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
@@ -19,6 +21,10 @@ public final class LocalQueries {
     /** Readers of a log see its last record slightly after its writer, so the newest entries are never evicted. */
     private static final long MIN_RESIDENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A log understates its age by less than this plus a tenth of that age. */
+    private static final Duration LOG_AGE_MARGIN = Duration.ofSeconds(10);
+
+    private static final int MAX_END_TIME_COUNT = 100_000;
     private static final long ENTRY_OVERHEAD_BYTES = 4096;
 
     private record EndedQuery(QueryLocation.Local location, long sizeBytes, long addedAtNanos, long lifetimeNanos) {
@@ -33,12 +39,21 @@ public final class LocalQueries {
 
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
     private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
+    /** When this node's own queries ended, which their logs tell only within seconds. It outlasts their retention. */
+    private final Cache<String, Long> endNanosById;
+
     private long endedBytes;
 
     public LocalQueries(Duration retention, long maxEndedBytes, TimeSource time) {
         this.retention = retention;
         this.maxEndedBytes = maxEndedBytes;
         this.time = time;
+        endNanosById = Caffeine.newBuilder()
+                .expireAfterWrite(retention.plus(retention.dividedBy(10)).plus(LOG_AGE_MARGIN))
+                .maximumSize(MAX_END_TIME_COUNT)
+                .ticker(time::getNanos)
+                .executor(Runnable::run)
+                .build();
     }
 
     public synchronized List<QueryHandle> listRunningQueries() {
@@ -80,10 +95,12 @@ public final class LocalQueries {
     /**
      * Caches a query that was read from its log, if it has ended. Returns false if it is past retention.
      *
-     * @param age the time since the last record of the log
+     * @param logAge a lower bound of the time since the last record of the log
      */
-    synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration age) {
+    synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration logAge) {
         QueryHandle query = location.query();
+        Long endNanos = endNanosById.getIfPresent(query.getAccepted().id());
+        Duration age = endNanos == null ? logAge : Duration.ofNanos(time.getNanos() - endNanos);
         // The log does not say when an interrupted query lost its node, only that it was before its deadline.
         long lifetimeNanos = retention
                 .minus(age)
@@ -98,6 +115,7 @@ public final class LocalQueries {
     private synchronized void removeStoppedQuery(QueryLocation.Local location) {
         runningQueries.remove(location.query().getAccepted().id(), location);
         if (!location.query().isAbandoned()) {
+            endNanosById.put(location.query().getAccepted().id(), time.getNanos());
             addEndedQuery(location, retention.toNanos());
         }
     }
