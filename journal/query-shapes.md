@@ -48,10 +48,30 @@ nothing stopped that. `NodeMapCollector` replaces that one step. Its writer has 
 A remote context of 2,500 terms was parsed and processed for each document. A query now processes a document's first context once, against
 a placeholder base, and shares the result unless the placeholder shows in it. Later and nested contexts are still processed per document.
 
-## Not fixed
+## `IN`, `NOT EXISTS` and N-Quads
 
-`NOT EXISTS` with an inequality enumerates all pairs of a group, although the first decides a row. Stopping there needs feedback from the
-mark join into the n-way join, which is the homepage's inner loop.
+A later run showed 17, 49 and 24 times the time for ten times the documents. Other load made times useless, so the first two were counted in
+evaluator steps, over 20 genres and with 100 books added at a time:
+
+| Query | Before: 2,000 books | 20,000 | After: 2,000 | 20,000 |
+| --- | --- | --- | --- | --- |
+| `IN` with a tenth of the ISBNs | 408,000 | 40,000,000 | 8,400 | 84,000 |
+| `NOT EXISTS` with `<`, random prices | 1,180,000 | 73,800,000 | 124,000 | 1,210,000 |
+| The same with `!=` | 1,180,000 | 73,800,000 | 73,000 | 637,000 |
+| With `<`, descending prices | 1,260,000 | 121,000,000 | 96,000 | 974,000 |
+| With `<`, ascending prices | 1,260,000 | 121,000,000 | 599,000 | **52,300,000** |
+
+`IN` now looks its constants up by the hash that joins use. Rewriting it as `VALUES` would be wrong, for the same reason as unifying variables.
+
+`EXISTS` enumerated all pairs of a group, although the first decides a row. The mark join now shares its flags with the n-way joins below it.
+Those backtrack once a row is decided, and skip decided outer rows with path compression; without that, each new inner row would still visit
+all of them. A join without outer values pays one null check per match.
+
+Sorted input stays quadratic: an index lists the newest row first, and here that is the least likely to be lower. A bound for every order needs
+an operator with an extremum and a heap per group and per kind of comparable value. `MIN` in a subquery already is that, so it was not built.
+
+N-Quads is linear: 802 MB allocated for 2,000 documents and 8,020 MB for 20,000, and 12 to 15 times the elapsed time in three repetitions.
+That is 13 times the allocation of N-Triples, which does not go through Jena's parser. It was left alone, since pods are asked for Turtle first.
 
 ## Checks
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Triple;
@@ -37,8 +38,27 @@ class ComplexityTest {
             ?a :id ?i . ?b :id ?j FILTER(?i / 0 = ?j / 0); 0
             ?a :next ?x OPTIONAL { ?b :id ?j FILTER(STR(?x) = STR(?b)) }; 1000
             ?a :id ?i FILTER NOT EXISTS { ?b :id ?j FILTER(?j = ?i * 2) }; 500
+            ?a :id ?i FILTER EXISTS { ?b :id ?j FILTER(?j != ?i) }; 1000
+            ?a :id ?i FILTER(?i IN (EVEN_IDS)); 500
+            ?a :id ?i FILTER(?i NOT IN (true, 1, EVEN_IDS)); 499
             """)
     void takesLinearNumberOfSteps(String pattern, int expectedRowCount) {
+        String evenIds = IntStream.range(0, GRAPH_SIZE / 2)
+                .mapToObj(index -> Integer.toString(2 * index))
+                .collect(Collectors.joining(","));
+        checkStepCount(pattern.replace("EVEN_IDS", evenIds), MAX_STEPS_PER_NODE, expectedRowCount);
+    }
+
+    /** Among random prices, a lower one is found after a logarithmic number of comparisons on average. */
+    @Test
+    void stopsComparingRowOnceNotExistsIsFalse() {
+        checkStepCount(
+                "?a a ?t ; :price ?p FILTER NOT EXISTS { ?b a ?t ; :price ?q FILTER(?q < ?p) }",
+                2 * MAX_STEPS_PER_NODE,
+                1);
+    }
+
+    private static void checkStepCount(String pattern, int maxStepsPerNode, int expectedRowCount) {
         EvaluationDriver driver = startQuery("SELECT * { " + pattern + " }");
         driver.addDocument(
                 URL,
@@ -52,8 +72,21 @@ class ComplexityTest {
             sliceCount++;
         }
 
-        assertThat(sliceCount).isLessThan(MAX_STEPS_PER_NODE);
+        assertThat(sliceCount).isLessThan(maxStepsPerNode);
         assertThat(driver.getRows().size()).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void stopsAtFirstSolutionOfExistsForEachNewDocument() {
+        EvaluationDriver driver = startQuery("SELECT * { ?a :id ?i FILTER EXISTS { ?b :id ?j FILTER(?j < ?i) } }");
+        for (int index = 0; index < GRAPH_SIZE; index++) {
+            driver.addDocument(URL + index, parseTurtle(formatNode(index)));
+            assertThat(driver.getEvaluator().runSlice(MAX_STEPS_PER_NODE))
+                    .as("work remains after document %d", index)
+                    .isFalse();
+        }
+
+        assertThat(driver.getRows()).hasSize(GRAPH_SIZE - 1);
     }
 
     @Test
@@ -87,7 +120,14 @@ class ComplexityTest {
             strings = {
                 ":a :p ?x . :a :p ?y FILTER(?x = ?y)",
                 ":a :p ?x . :a :p ?y FILTER(sameTerm(?x, ?y))",
-                ":a :p ?x OPTIONAL { :a :p ?y FILTER(?y = -?x) }"
+                ":a :p ?x OPTIONAL { :a :p ?y FILTER(?y = -?x) }",
+                ":a :p ?x BIND(?x IN (1, -0e0, 0.1, 'x', 'x'@en, :x, 'NaN'^^xsd:double, 'INF'^^xsd:float) AS ?y)",
+                ":a :p ?x BIND(?x IN (1.00000005960464477539062501, 0, '2027-01-01T00:00:00Z'^^xsd:dateTime) AS ?y)",
+                ":a :p ?x BIND(?x IN ('1.0000001'^^xsd:float, '2027-01-01T00:00:00'^^xsd:dateTime) AS ?y)",
+                ":a :p ?x BIND(?x NOT IN (1.000000059604644775390625e0, 'x'@DE, 'x'^^xsd:token) AS ?y)",
+                ":a :p ?x BIND(?x NOT IN ('y'^^:type, 'x'^^xsd:integer, true, -1) AS ?y)",
+                ":a :p ?x BIND(?x NOT IN (:y, 'y'@en) AS ?y)",
+                ":a :p ?x BIND(-?x NOT IN () AS ?y)"
             })
     void hashesEqualValuesAlike(String pattern) {
         // The two long decimals are the same double, but round to different floats.
@@ -108,6 +148,7 @@ class ComplexityTest {
     }
 
     private static String formatNode(int index) {
-        return ":n%d a :Node ; :id %d ; :next :n%d . ".formatted(index, index, index + 1);
+        return ":n%d a :Node ; :id %d ; :next :n%d ; :price %d . "
+                .formatted(index, index, index + 1, new SplittableRandom(index).nextInt());
     }
 }

@@ -32,7 +32,12 @@ public record Equality(Expression first, Expression second, int keySlot) {
         return value.isLiteral() ? UNHASHED_KEY : toKey(value.asNode().hashCode());
     }
 
+    /** Returns whether {@code key} is a hash of its value. */
+    static boolean isSelective(int key) {
+        return key > UNHASHED_KEY;
+    }
+
     private static int toKey(int hashCode) {
-        return Math.max(1, hashCode & Integer.MAX_VALUE);
+        return Math.max(UNHASHED_KEY + 1, hashCode & Integer.MAX_VALUE);
     }
 }

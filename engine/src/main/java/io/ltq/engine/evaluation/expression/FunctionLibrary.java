@@ -8,7 +8,9 @@ import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.query.ARQ;
 import org.apache.jena.sparql.expr.E_BNode;
 import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_NotOneOf;
 import org.apache.jena.sparql.expr.E_Now;
+import org.apache.jena.sparql.expr.E_OneOfBase;
 import org.apache.jena.sparql.expr.E_Regex;
 import org.apache.jena.sparql.expr.E_StrAfter;
 import org.apache.jena.sparql.expr.E_StrBefore;
@@ -41,6 +43,9 @@ final class FunctionLibrary {
         if (call instanceof E_Function extension) {
             return createCast(extension.getFunctionIRI(), arguments);
         }
+        if (call instanceof E_OneOfBase test && test.getRHS().getList().stream().allMatch(Expr::isConstant)) {
+            return createMembershipTest(test, arguments.get(0));
+        }
         ContextFunction.Implementation replacement = findReplacement(call);
         return replacement == null
                 ? ExpressionTrees.copyCall(call, arguments)
@@ -70,6 +75,16 @@ final class FunctionLibrary {
             return (arguments, context) -> context.createBlankNode(getSimpleString(arguments.get(0)));
         }
         return call instanceof E_Now ? (arguments, context) -> context.getNow() : null;
+    }
+
+    private static Expr createMembershipTest(E_OneOfBase test, Expr operand) {
+        ConstantList constants = new ConstantList(
+                test.getRHS().getList().stream().map(Expr::getConstant).toList());
+        boolean isNegated = test instanceof E_NotOneOf;
+        return new ContextFunction(
+                new ExprList(operand),
+                (values, context) ->
+                        NodeValue.booleanReturn(constants.containsValue(values.get(0), context) != isNegated));
     }
 
     private static Expr createCast(String iri, List<Expr> arguments) {

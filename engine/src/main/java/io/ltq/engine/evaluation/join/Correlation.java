@@ -1,17 +1,13 @@
 package io.ltq.engine.evaluation.join;
 
-import static io.ltq.engine.evaluation.state.SupportGraph.SUPPORT_SLOT;
-
 import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.plan.PipelinedOperator;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.plan.Schema;
-import io.ltq.engine.evaluation.state.Revertible;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
-import io.ltq.engine.evaluation.state.SupportGraph;
 import java.util.List;
 
 /**
@@ -51,8 +47,7 @@ public record Correlation(int idSlot, SlotSet slots) {
         return new PlanNode(outer.projectTo(slots).joinWith(Schema.ofBound(SlotSet.of(idSlot))), List.of()) {
             @Override
             public Operator createOperator(OperatorContext context) {
-                RowTable table = context.getCorrelationTable(idSlot, slots);
-                return context.getRegistry().registerState(new CombinationScan(context, table, idSlot));
+                return context.getRegistry().registerState(new CombinationScan(Correlation.this, context));
             }
 
             @Override
@@ -80,41 +75,6 @@ public record Correlation(int idSlot, SlotSet slots) {
             copyRowFrom(input);
             row[idSlot] = table.internRow(row) + 1;
             return true;
-        }
-    }
-
-    private static final class CombinationScan extends Operator implements Revertible {
-        private final RowTable table;
-        private final int idSlot;
-        private int returnedRowCount;
-        private int checkpointRowCount;
-
-        CombinationScan(OperatorContext context, RowTable table, int idSlot) {
-            super(context);
-            this.table = table;
-            this.idSlot = idSlot;
-        }
-
-        @Override
-        public boolean advanceRow() {
-            if (returnedRowCount == table.getRowCount() || !budget.tryStep()) {
-                return false;
-            }
-            table.readRow(returnedRowCount++, row);
-            row[idSlot] = returnedRowCount;
-            // To the nested pattern the outer values are constants, which need no document.
-            row[SUPPORT_SLOT] = SupportGraph.EMPTY;
-            return true;
-        }
-
-        @Override
-        public void saveCheckpoint() {
-            checkpointRowCount = returnedRowCount;
-        }
-
-        @Override
-        public void restoreCheckpoint() {
-            returnedRowCount = checkpointRowCount;
         }
     }
 }

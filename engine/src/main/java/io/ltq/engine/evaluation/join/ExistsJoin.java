@@ -68,7 +68,7 @@ final class ExistsJoin extends Operator implements Revertible {
                     plan.idSlot(),
                     plan.resultSlot(),
                     heldRows.createIndex(SlotSet.of(plan.idSlot())),
-                    registry.createColumn(),
+                    context.getSolvedFlags(plan.idSlot()),
                     registry.createColumn()));
         }
     }

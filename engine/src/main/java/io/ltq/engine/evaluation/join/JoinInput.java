@@ -50,6 +50,12 @@ final class JoinInput {
         return indexes.computeIfAbsent(keySlots, table::createIndex);
     }
 
+    /** Returns null unless this input is the outer values of a nested pattern. */
+    @Nullable
+    CombinationScan getOuterValues() {
+        return operator instanceof CombinationScan outerValues ? outerValues : null;
+    }
+
     int getPosition() {
         return position;
     }

@@ -22,6 +22,7 @@ final class MultiwayJoin extends Operator implements Revertible {
     private final JoinInput[] inputs;
     private final ProbeRouter router;
     private final IntBinaryOperator supportMerger;
+    private final boolean hasOuterValues;
 
     // The search stack. Level 0 is the consumed row, and each further level a probe with the next match to try.
     private final Probe[] probes;
@@ -40,6 +41,7 @@ final class MultiwayJoin extends Operator implements Revertible {
         this.inputs = inputs.toArray(JoinInput[]::new);
         this.router = router;
         this.supportMerger = context.createSupportMerger();
+        this.hasOuterValues = inputs.stream().anyMatch(input -> input.getOuterValues() != null);
         this.probes = new Probe[inputs.size()];
         this.nextMatches = new int[inputs.size()];
         this.supports = new int[inputs.size()];
@@ -47,6 +49,9 @@ final class MultiwayJoin extends Operator implements Revertible {
 
     @Override
     public boolean advanceRow() {
+        if (hasOuterValues) {
+            backtrackIfSolved();
+        }
         while (true) {
             if (isProbePending) {
                 if (!budget.tryStep()) {
@@ -67,7 +72,7 @@ final class MultiwayJoin extends Operator implements Revertible {
                 return false;
             } else {
                 int match = nextMatches[level];
-                nextMatches[level] = probes[level].getIndex().getNextMatch(match);
+                nextMatches[level] = probes[level].findNextMatch(match);
                 if (joinRow(probes[level], match)) {
                     return true;
                 }
@@ -80,6 +85,18 @@ final class MultiwayJoin extends Operator implements Revertible {
         level = 0;
         isProbePending = false;
         nonEmptyPrefixLength = 0;
+    }
+
+    /** Stops extending a partial solution whose outer values need no further solution. */
+    private void backtrackIfSolved() {
+        for (int index = 0; index < level; index++) {
+            CombinationScan outerValues = probes[index].getInput().getOuterValues();
+            if (outerValues != null && outerValues.isSolved(outerValues.getRowIndex(row))) {
+                level = index;
+                isProbePending = false;
+                return;
+            }
+        }
     }
 
     private @Nullable JoinInput consumeRow() {

@@ -1,6 +1,7 @@
 package io.ltq.engine.evaluation.join;
 
 import io.ltq.engine.evaluation.expression.Expression;
+import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.state.RowIndex;
 import io.ltq.engine.evaluation.state.SlotSet;
 import io.ltq.engine.evaluation.state.StepBudget;
@@ -20,6 +21,7 @@ final class Probe {
     private final boolean hasKey;
     private final BitSet coveredInputs;
     private final List<Expression> conditions;
+    private final @Nullable SolvedRowFilter solvedRowFilter;
     private @Nullable ProbeChoice nextChoice;
     private int firstMatch;
     private long lookupCount;
@@ -31,12 +33,19 @@ final class Probe {
      * @param coveredInputs the positions of the inputs that the partial solution covers after this probe
      * @param conditions the filters whose last missing variable this probe binds
      */
-    Probe(JoinInput input, SlotSet keySlots, BitSet coveredInputs, List<Expression> conditions) {
+    Probe(
+            JoinInput input,
+            SlotSet keySlots,
+            BitSet coveredInputs,
+            List<Expression> conditions,
+            OperatorContext context) {
         this.input = input;
         this.index = input.getIndex(keySlots);
         this.hasKey = !keySlots.isEmpty();
         this.coveredInputs = coveredInputs;
         this.conditions = conditions;
+        CombinationScan outerValues = input.getOuterValues();
+        this.solvedRowFilter = outerValues == null ? null : new SolvedRowFilter(outerValues, index, context);
     }
 
     /** Returns the number of matches of {@code row}, which begin at {@link #getFirstMatch}, or {@link #INCOMPLETE}. */
@@ -47,11 +56,20 @@ final class Probe {
         if (targetRowCount < rowCount) {
             return INCOMPLETE;
         }
-        firstMatch = index.findMatch(row);
+        firstMatch = skipSolvedRows(index.findMatch(row));
         int count = index.countMatches(firstMatch);
         lookupCount++;
         matchCount += count;
         return count;
+    }
+
+    /** Returns the match after {@code match}, or {@code NO_ROW}. */
+    int findNextMatch(int match) {
+        return skipSolvedRows(index.getNextMatch(match));
+    }
+
+    private int skipSolvedRows(int match) {
+        return solvedRowFilter == null ? match : solvedRowFilter.findUnsolvedMatch(match);
     }
 
     /** Returns the mean number of matches. It starts at 0.5, so an untried probe displaces one that rejects nothing. */
@@ -66,10 +84,6 @@ final class Probe {
 
     JoinInput getInput() {
         return input;
-    }
-
-    RowIndex getIndex() {
-        return index;
     }
 
     BitSet getCoveredInputs() {

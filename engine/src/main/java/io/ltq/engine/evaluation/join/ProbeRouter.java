@@ -95,7 +95,7 @@ final class ProbeRouter {
                 .filter(condition -> condition.getSlots().intersects(missingBefore)
                         && !condition.getSlots().intersects(missingAfter))
                 .toList();
-        return new Probe(input, inputSlots.intersection(boundBefore), covered, completed);
+        return new Probe(input, inputSlots.intersection(boundBefore), covered, completed, context);
     }
 
     private static SlotSet collectSlots(Stream<JoinInput> inputs) {

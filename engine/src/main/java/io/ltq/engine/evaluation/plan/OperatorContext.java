@@ -3,6 +3,7 @@ package io.ltq.engine.evaluation.plan;
 import io.ltq.engine.evaluation.dataset.DatasetInput;
 import io.ltq.engine.evaluation.expression.ExpressionContext;
 import io.ltq.engine.evaluation.expression.TermOrder;
+import io.ltq.engine.evaluation.state.IntColumn;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
 import io.ltq.engine.evaluation.state.StateRegistry;
@@ -30,6 +31,7 @@ public final class OperatorContext {
     private final StepBudget budget = new StepBudget();
     private final SupportGraph supports = new SupportGraph(registry);
     private final Int2ObjectOpenHashMap<RowTable> correlationTables = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectOpenHashMap<IntColumn> solvedFlags = new Int2ObjectOpenHashMap<>(0);
     private final List<Supplier<String>> reports = new ArrayList<>();
     private final TermDictionary dictionary;
     private final ExpressionContext expressions;
@@ -71,6 +73,11 @@ public final class OperatorContext {
     /** Returns the one table of the correlation whose id is in {@code idSlot}. */
     public RowTable getCorrelationTable(int idSlot, SlotSet slots) {
         return correlationTables.computeIfAbsent(idSlot, (int slot) -> registry.createTable(slots));
+    }
+
+    /** Returns, by id of that correlation, 1 once its EXISTS has a solution. Joins may then omit the further ones. */
+    public IntColumn getSolvedFlags(int idSlot) {
+        return solvedFlags.computeIfAbsent(idSlot, (int slot) -> registry.createColumn());
     }
 
     public void addReport(Supplier<String> report) {
