@@ -99,7 +99,8 @@ A control that mistakes a healthy server for an overloaded one costs more than i
 The deadline extension and `PoolBacklog` stay, for a node at its connection limit. Another attempt should first pass this benchmark.
 
 No test had noticed the slowdown. `PoolConcurrencyTest` now does, without comparing times: after slow responses, and beside stalled pods, its
-server answers only once 200 requests are open. At e67bb41 it had received 115 when the test gave up.
+server answers only once 200 requests are open. At e67bb41 it failed five times in five runs, with 4 or 5 requests after 15 s. A first
+version failed there only once in seven: two event loops divided its 50 slow requests, which left each pool below the control's minimum.
 
 ### What remains
 - A starved HTTP/1.1 server still gets ever more connections, and its pods are listed as `timeout`.

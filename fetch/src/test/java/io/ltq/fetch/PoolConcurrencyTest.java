@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  */
 class PoolConcurrencyTest extends LoopbackFixture {
     /** The least time for which slow and stalled pods withhold their responses. */
-    private static final int MIN_DELAY_MS = 1500;
+    private static final int MIN_DELAY_MS = 1000;
 
     private final TestServer server = startServer(Protocol.HTTP_1, call -> {
         if (call.path().startsWith("/fast")) {
@@ -27,11 +27,14 @@ class PoolConcurrencyTest extends LoopbackFixture {
 
     @Test
     void slowAndStalledPodsDoNotLimitConcurrentRequestsToTheirServer() throws InterruptedException {
-        createUrls(20, index -> server.getOrigin() + "/fast" + index + "/doc").forEach(this::fetchDocument);
-        List<CompletableFuture<FetchResult>> slowResults = openRequests("/slow", 50);
-        Thread.sleep(MIN_DELAY_MS);
-        answerRequests("/slow", slowResults);
-        List<CompletableFuture<FetchResult>> stalledResults = openRequests("/stalled", 100);
+        createUrls(40, index -> server.getOrigin() + "/fast" + index + "/doc").forEach(this::fetchDocument);
+        // The second round follows no fast response, so an adaptive limit sees only slow ones.
+        for (String pathPrefix : List.of("/slow-first", "/slow-second")) {
+            List<CompletableFuture<FetchResult>> slowResults = openRequests(pathPrefix, 120);
+            Thread.sleep(MIN_DELAY_MS);
+            answerRequests(pathPrefix, slowResults);
+        }
+        List<CompletableFuture<FetchResult>> stalledResults = openRequests("/stalled", 240);
         Thread.sleep(MIN_DELAY_MS);
 
         answerRequests("/healthy", openRequests("/healthy", 200));

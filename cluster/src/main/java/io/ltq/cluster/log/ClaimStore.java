@@ -1,5 +1,6 @@
 package io.ltq.cluster.log;
 
+import io.ltq.api.Json;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.ledger.LogLocation;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
@@ -52,7 +53,7 @@ final class ClaimStore {
     /** Stores {@code claim} by compare-and-set; returns false if another claim has taken its generation. */
     boolean storeClaim(QueryId id, Claim claim) {
         int generation = claim.writer().generation();
-        byte[] data = MetadataJson.encodeValue(claim);
+        byte[] data = Json.encodeValue(claim);
         if (generation > 1) {
             return store.updateNode(getPath(id), data, generation - 2);
         }

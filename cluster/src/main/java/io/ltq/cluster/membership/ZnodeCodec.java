@@ -38,11 +38,7 @@ final class ZnodeCodec {
     }
 
     static byte[] encodeHeartbeat(Heartbeat heartbeat) {
-        try {
-            return Json.MAPPER.writeValueAsBytes(heartbeat);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Json.encodeValue(heartbeat);
     }
 
     static Heartbeat decodeHeartbeat(byte[] data) throws IOException {

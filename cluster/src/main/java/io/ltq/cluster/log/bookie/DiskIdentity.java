@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.ltq.api.Json;
 import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import java.io.IOException;
@@ -57,11 +58,11 @@ final class DiskIdentity {
         this.store = store;
         nodePath = MetadataStore.getChildPath(ROOT, config.nodeId());
         markerFile = config.directory().resolve(MARKER_FILE);
-        store.createNode(nodePath, MetadataJson.encodeValue(new Disk(0, -1, 0)), CreateMode.PERSISTENT);
+        store.createNode(nodePath, Json.encodeValue(new Disk(0, -1, 0)), CreateMode.PERSISTENT);
         MetadataStore.Node node = store.readNode(nodePath).orElseThrow();
         Disk recorded = MetadataJson.decodeValue(node.data(), Disk.class);
         disk = isCurrent(recorded) ? recorded : replaceDisk(recorded);
-        if (!store.updateNode(nodePath, MetadataJson.encodeValue(disk), node.version())) {
+        if (!store.updateNode(nodePath, Json.encodeValue(disk), node.version())) {
             throw new IOException("Another process is starting with the node id " + config.nodeId());
         }
         nodeVersion = node.version() + 1;
@@ -92,7 +93,7 @@ final class DiskIdentity {
         }
         writeMarker(next);
         disk = next;
-        while (!store.updateNode(nodePath, MetadataJson.encodeValue(disk), nodeVersion)) {
+        while (!store.updateNode(nodePath, Json.encodeValue(disk), nodeVersion)) {
             // An earlier update may have been applied although it reported a failure.
             Optional<MetadataStore.Node> node = store.readNode(nodePath);
             if (node.isEmpty()) {

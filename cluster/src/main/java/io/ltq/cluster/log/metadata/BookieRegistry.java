@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.metadata;
 
+import io.ltq.api.Json;
 import java.io.Closeable;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ public final class BookieRegistry implements Closeable {
             return;
         }
         String path = MetadataStore.getChildPath(ROOT, registration.nodeId());
-        byte[] data = MetadataJson.encodeValue(registration);
+        byte[] data = Json.encodeValue(registration);
         findOwnNode(path).ifPresentOrElse(node -> store.updateNode(path, data, node.version()), () -> {
             store.deleteNode(path, MetadataStore.ANY_VERSION);
             store.createNode(path, data, CreateMode.EPHEMERAL);

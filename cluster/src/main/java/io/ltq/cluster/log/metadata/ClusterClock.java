@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.metadata;
 
+import io.ltq.api.Json;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +78,7 @@ public final class ClusterClock {
         long startMillis = getLocalMillis();
         Optional<MetadataStore.Node> node = store.readNode(PATH);
         if (node.isEmpty()) {
-            store.createNode(PATH, MetadataJson.encodeValue(0), CreateMode.PERSISTENT);
+            store.createNode(PATH, Json.encodeValue(0), CreateMode.PERSISTENT);
             return readCount();
         }
         long clusterMillis = MetadataJson.decodeValue(node.get().data(), Long.class);
@@ -87,7 +88,7 @@ public final class ClusterClock {
     /** Returns nothing if another node has replaced the version of {@code base}. */
     private Optional<Observation> advanceCount(Observation base, long elapsedMillis) {
         long clusterMillis = base.clusterMillis() + elapsedMillis;
-        return store.updateNode(PATH, MetadataJson.encodeValue(clusterMillis), base.version())
+        return store.updateNode(PATH, Json.encodeValue(clusterMillis), base.version())
                 ? Optional.of(
                         new Observation(clusterMillis, base.version() + 1, base.localStartMillis(), getLocalMillis()))
                 : Optional.empty();

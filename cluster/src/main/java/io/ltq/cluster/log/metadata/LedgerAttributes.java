@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.metadata;
 
+import io.ltq.api.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ public final class LedgerAttributes {
     }
 
     public static LedgerMetadata withStateTimestamp(LedgerMetadata ledger, long timestampMillis) {
-        return withAttribute(ledger, getTimestampKey(ledger), MetadataJson.encodeValue(timestampMillis));
+        return withAttribute(ledger, getTimestampKey(ledger), Json.encodeValue(timestampMillis));
     }
 
     /** Returns the bookies of all ensembles that the ledger has had. */

@@ -2,6 +2,7 @@ package io.ltq.cluster.log.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.api.Json;
 import java.security.SecureRandom;
 import java.util.Map;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -24,6 +25,6 @@ public record LedgerOwner(String nodeId, long incarnation, byte[] idKey) {
     }
 
     public Map<String, byte[]> toCustomMetadata() {
-        return Map.of(METADATA_KEY, MetadataJson.encodeValue(this));
+        return Map.of(METADATA_KEY, Json.encodeValue(this));
     }
 }
