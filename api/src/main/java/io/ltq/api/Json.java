@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** The JSON mapping of the API types: null fields are omitted and unknown fields are ignored. */
@@ -32,6 +33,15 @@ public final class Json {
             return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException("cannot encode a " + value.getClass().getName() + " as JSON", e);
+        }
+    }
+
+    /** Decodes JSON that ltq has written. */
+    public static <T> T decodeValue(byte[] json, Class<T> type) {
+        try {
+            return MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot decode a " + type.getName() + " from JSON", e);
         }
     }
 }

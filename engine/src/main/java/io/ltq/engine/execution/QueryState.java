@@ -36,7 +36,7 @@ final class QueryState implements QueryHandle {
     }
 
     private final QueryHeader header;
-    private final RowTable rows;
+    private final ResultRows rows;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
     private volatile @Nullable Control control;
@@ -51,7 +51,7 @@ final class QueryState implements QueryHandle {
 
     QueryState(LoggedQuery logged) {
         header = logged.header();
-        rows = new RowTable(header.accepted().variables());
+        rows = new ResultRows(header.accepted().variables());
         logged.rows().forEach(row -> rows.addRow(row.rank(), row.terms(), logged.dictionary()));
         durableRowCount = rows.getSize();
     }
@@ -63,7 +63,7 @@ final class QueryState implements QueryHandle {
     }
 
     /** Returns all rows, including those that are not durable and thus not visible yet. */
-    RowTable getRows() {
+    ResultRows getRows() {
         return rows;
     }
 

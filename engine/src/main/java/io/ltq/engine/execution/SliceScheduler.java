@@ -85,8 +85,7 @@ final class SliceScheduler {
         int servedCount = wakeUpCount.get();
         if (slice.getAsBoolean() || wakeUpCount.addAndGet(-servedCount) > 0) {
             try {
-                // An event loop drains tasks that resubmit themselves before it polls its sockets; timers wait for
-                // that.
+                // Unlike a task that resubmits itself, a timer lets the event loop poll its sockets first.
                 executor.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
             } catch (RejectedExecutionException e) {
                 rejectionHandler.run();

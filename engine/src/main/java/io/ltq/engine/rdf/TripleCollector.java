@@ -1,11 +1,8 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +46,9 @@ final class TripleCollector {
      */
     byte[] getBlankNodeScope() {
         if (blankNodeScope == null) {
-            try {
-                byte[] urlHash = MessageDigest.getInstance("SHA-256").digest(url.getBytes(UTF_8));
-                blankNodeScope = TermEncoding.encodeNode(NodeFactory.createBlankNode(
-                        "b" + HexFormat.of().formatHex(urlHash, 0, BLANK_NODE_SCOPE_BYTES)));
-            } catch (NoSuchAlgorithmException e) {
-                throw new IllegalStateException("every Java runtime provides SHA-256", e);
-            }
+            byte[] urlHash = DigestUtils.sha256(url);
+            blankNodeScope = TermEncoding.encodeNode(
+                    NodeFactory.createBlankNode("b" + HexFormat.of().formatHex(urlHash, 0, BLANK_NODE_SCOPE_BYTES)));
         }
         return blankNodeScope;
     }

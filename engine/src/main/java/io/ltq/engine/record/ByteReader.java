@@ -3,8 +3,6 @@ package io.ltq.engine.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.Json;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -56,11 +54,7 @@ final class ByteReader {
     }
 
     <T> T readJson(Class<T> type) {
-        try {
-            return Json.MAPPER.readValue(readBytes(), type);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot decode " + type.getName(), e);
-        }
+        return Json.decodeValue(readBytes(), type);
     }
 
     byte[] readFrontCoded(byte[] base) {

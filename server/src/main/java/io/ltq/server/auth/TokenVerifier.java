@@ -111,6 +111,7 @@ final class TokenVerifier {
                 throw createRejection("has an iss claim that is not a configured --issuer");
             }
             Instant expiresAt = checkValidityPeriod(claims);
+            checkIntendedUse(claims);
             Identity identity = new Identity(readUser(claims), new PodCredential.Bearer(token));
             return checkSignature(jwt, keys).thenApply(unused -> new VerifiedToken(identity, expiresAt));
         } catch (ParseException exception) {
@@ -136,7 +137,8 @@ final class TokenVerifier {
         return expiresAt;
     }
 
-    private String readUser(JWTClaimsSet claims) throws ParseException {
+    /** Rejects a token that is not meant as a bearer token for this service. */
+    private void checkIntendedUse(JWTClaimsSet claims) {
         if (claims.getClaim("cnf") != null) {
             // Every pod that was sent such a token could otherwise replay it here.
             throw createRejection(
@@ -146,6 +148,9 @@ final class TokenVerifier {
             throw createRejection(
                     "has no aud claim that names this service; the node option --audience sets the accepted values");
         }
+    }
+
+    private static String readUser(JWTClaimsSet claims) throws ParseException {
         String webId = claims.getStringClaim("webid");
         String subject = webId != null ? webId : claims.getSubject();
         if (subject == null || subject.isEmpty()) {

@@ -16,11 +16,8 @@ import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -86,18 +83,10 @@ public final class OperatorEndpoints {
             ApiCall call, Member member, ReplicationReport replication) {
         return forwarder
                 .fetchBody(call, member, "/v1/node")
-                .map(OperatorEndpoints::decodeNodeLoad)
+                .map(body -> Json.decodeValue(body.getBytes(), NodeLoad.class))
                 .otherwiseEmpty()
                 .map(load -> new ClusterStatus.NodeStatus(
                         member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), load));
-    }
-
-    private static NodeLoad decodeNodeLoad(Buffer body) {
-        try {
-            return Json.MAPPER.readValue(body.getBytes(), NodeLoad.class);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
     }
 
     private static ClusterStatus createClusterStatus(

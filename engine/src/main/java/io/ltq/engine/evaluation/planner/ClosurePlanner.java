@@ -5,7 +5,6 @@ import io.ltq.engine.evaluation.join.ClosureNode.Edges;
 import io.ltq.engine.evaluation.join.ClosureNode.Endpoints;
 import io.ltq.engine.evaluation.join.ClosureNode.Repetition;
 import io.ltq.engine.evaluation.join.UnionNode;
-import io.ltq.engine.evaluation.modifier.ExtendNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.planner.PathStarts.Kind;
 import io.ltq.engine.evaluation.planner.PathStarts.Start;
@@ -102,10 +101,6 @@ final class ClosurePlanner {
                 .addPath(edge, source)
                 .buildJoin();
         return new Edges(plan, new Endpoints(context.getSlot(from), context.getSlot(to)), scope.graph());
-    }
-
-    private static boolean isInlineData(PlanNode plan) {
-        return plan instanceof ValuesNode || (plan instanceof ExtendNode && isInlineData(plan.getInput()));
     }
 
     private static boolean matchesEmptyPath(Path path) {

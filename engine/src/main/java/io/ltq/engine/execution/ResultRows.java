@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The rows of one query, with a dictionary of their own so that they outlive the query's. Thread-safe. */
-final class RowTable {
+final class ResultRows {
     private final List<String> variables;
     private final TermDictionary dictionary = new TermDictionary();
     /** One term id per variable for each row. */
@@ -20,7 +20,7 @@ final class RowTable {
 
     private final IntArrayList ranks = new IntArrayList();
 
-    RowTable(List<String> variables) {
+    ResultRows(List<String> variables) {
         this.variables = variables;
     }
 
