@@ -22,8 +22,9 @@ as a bearer token can therefore use it here too; a DPoP-bound one is refused.
 ## The label only in headers
 
 A result that is saved to a file loses `Ltq-Status`. The body of a partial answer now has a JSON member or a comment, and that of a
-complete one is unchanged. JSON-LD has none: the member made an empty graph, `{}`, malformed, and is no property of the data. In CSV and
-TSV any marker would be a row.
+complete one is unchanged. In JSON-LD the member made an empty graph, `{}`, malformed, and is no property of the data, so the marker is an
+unused term of the context. In CSV and TSV any marker would be a row or a column, and thus a wrong result. Refusing partial answers there
+would refuse nearly every homepage, since some pod always fails, and status 206 is defined only for range requests. The header remains their label.
 
 ## Formulas in CSV
 

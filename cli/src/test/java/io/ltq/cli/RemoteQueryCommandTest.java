@@ -29,6 +29,7 @@ class RemoteQueryCommandTest {
 
     private HttpServer server;
     private volatile String authorizationHeader;
+    private volatile String requestPath;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -107,9 +108,23 @@ class RemoteQueryCommandTest {
         assertThat(result.errorOutput()).contains("input must hold").doesNotContain("secret");
     }
 
+    @Test
+    void sendsOperatorCallBelowPathOfServerUrl() throws IOException {
+        setResponse(200, "application/json", "{}");
+
+        CommandResult.runCommand(List.of(
+                "cluster",
+                "policy",
+                "--server=http://127.0.0.1:" + server.getAddress().getPort() + "/ltq/",
+                "--operator-token-file=" + Files.writeString(directory.resolve("token"), "secret")));
+
+        assertThat(requestPath).isEqualTo("/ltq/v1/cluster/policy");
+    }
+
     private void setResponse(int httpStatus, String contentType, String body) {
         server.createContext("/", exchange -> {
             try (exchange) {
+                requestPath = exchange.getRequestURI().getPath();
                 authorizationHeader = exchange.getRequestHeaders().getFirst("Authorization");
                 exchange.getResponseHeaders().set("Content-Type", contentType);
                 exchange.sendResponseHeaders(httpStatus, 0);

@@ -4,6 +4,7 @@ import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
 import io.ltq.embedded.EmbeddedEngine;
 import io.ltq.embedded.EmbeddedQuery;
@@ -38,7 +39,7 @@ public final class EmbeddedExample {
                 EmbeddedQuery query = engine.submitQuery(request)) {
             for (QueryEvent event : query) {
                 if (event instanceof QueryEvent.Row row) {
-                    row.bindings().values().forEach(document -> System.out.println(document.value()));
+                    row.bindings().values().forEach(EmbeddedExample::printTerm);
                 } else if (event instanceof QueryEvent.Failure failure) {
                     throw new LtqException(failure.code(), failure.detail());
                 }
@@ -47,5 +48,10 @@ public final class EmbeddedExample {
             System.out.println(
                     manifest.status() + " with " + manifest.documents().size() + " manifest entries");
         }
+    }
+
+    /** Terms come from the pod, whose control characters must not reach the terminal. */
+    private static void printTerm(RdfTerm term) {
+        System.out.println(term.value().replaceAll("\\p{Cc}", "?"));
     }
 }

@@ -50,8 +50,10 @@ final class OperatorOptions {
         List<String> failures = new ArrayList<>();
         for (URI server : listServers()) {
             try {
-                HttpResponse<byte[]> response =
-                        client.send(request.uri(server.resolve(path)).build(), HttpResponse.BodyHandlers.ofByteArray());
+                HttpResponse<byte[]> response = client.send(
+                        request.uri(URI.create(server.toString().replaceFirst("/*$", path)))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofByteArray());
                 if (response.statusCode() == 200) {
                     return Json.MAPPER.readValue(response.body(), responseType);
                 }

@@ -18,13 +18,19 @@ import org.apache.jena.riot.resultset.ResultSetLang;
 record PartialMarker(int anchor, String text) {
     private static final int NO_ANCHOR = -1;
     private static final PartialMarker JSON_MEMBER = new PartialMarker('{', " \"ltqStatus\": \"partial\",");
+
+    /** An unused term adds no triple, whereas a strict parser rejects a member that is no property. */
+    private static final PartialMarker JSON_LD_TERM =
+            new PartialMarker('{', "\n  \"@context\": {\"ltqStatus\": \"ltq:partial\"},");
+
     private static final PartialMarker XML_COMMENT = new PartialMarker('>', "\n<!-- Ltq-Status: partial -->");
     private static final PartialMarker LINE_COMMENT = new PartialMarker(NO_ANCHOR, "# Ltq-Status: partial\n");
 
-    /** In CSV and TSV a marker would be a row, and a strict JSON-LD parser rejects a member that is no property. */
+    /** In CSV and TSV a marker would be a row. */
     private static final Map<Lang, PartialMarker> MARKERS_BY_LANGUAGE = Map.of(
             ResultSetLang.RS_JSON, JSON_MEMBER,
             ResultSetLang.RS_XML, XML_COMMENT,
+            Lang.JSONLD, JSON_LD_TERM,
             Lang.RDFXML, XML_COMMENT,
             Lang.TURTLE, LINE_COMMENT,
             Lang.TRIG, LINE_COMMENT,

@@ -3,7 +3,9 @@ package io.ltq.server.sparql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.ltq.api.Completeness;
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryForm;
@@ -12,6 +14,7 @@ import io.ltq.api.Reachability;
 import io.ltq.engine.rdf.TermEncoding;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +109,14 @@ class ResultWriterTest {
                 .mapToObj(index -> createRow(
                         RdfTerm.ofIri("urn:node:" + index), PREDICATE, RdfTerm.ofIri("urn:node:" + (index + 1))));
         assertThat(writeAndParseGraph(format, rows).size()).isEqualTo(tripleCount);
+    }
+
+    @Test
+    void marksPartialJsonLdWithoutAddingTriple() throws IOException {
+        JsonNode body = Json.MAPPER.readTree(writeRows(QueryForm.CONSTRUCT, ResultFormat.JSON_LD, Stream.empty()));
+        assertThat(body.at("/@context/ltqStatus").asText()).isEqualTo("ltq:partial");
+        assertThat(writeAndParseGraph(ResultFormat.JSON_LD, Stream.empty()).size())
+                .isZero();
     }
 
     @Test
