@@ -105,6 +105,31 @@ The TypeScript client spliced each row into one array. It now keeps blocks until
 0.6 s instead of 40 s, measured without a server. With blocks of 2,048 instead of 512 they took 2 s. A caller that reads `rows` early still
 gets the one array, updated in place, and its cost.
 
+### The command
+
+The command took five times as long as `/v1`. The missing optimizing compiler was the first guess, and wrong: with it, 4.7 s became 4.1.
+A profile and the code showed four causes:
+
+| Cause | Change |
+| --- | --- |
+| Jena's JSON writer passes each character through a synchronized writer: half of the main thread's samples | `JsonTableWriter`, on Jackson. A pipe also gets the bytes without a copy into a string |
+| `ndjson` built a tree for each event, and it and `table` made a system call for each row | A buffer that a timer flushes every 10 ms. Flushing at `progress` events would hold a row for 400 ms |
+| With standard error on a terminal, the progress line was redrawn for each row: 10 MB. No benchmark has a terminal | At most ten redraws a second, unless the row itself goes to the terminal |
+| The Java client decoded each line into a string and created a parser for it: a fifth of the samples | One parser for the response |
+
+Elapsed seconds for 200,000 rows, in three alternating runs on 10 cores of a busy machine, where a query of one row took 1.2-1.4 s:
+
+| Case | Before | After |
+| --- | --- | --- |
+| `json` | 4.72, 5.02, 4.59 | 3.43, 3.34, 3.16 |
+| `ndjson` | 4.87, 4.74, 4.52 | 3.67, 3.25, 3.48 |
+| `json` with the progress line | 9.70, 9.77, 9.97 | 3.24, 3.26, 3.12 |
+| `json` with `--server`, from a recorded stream | 4.89, 5.39, 5.06 | 2.44, 3.05, 2.46 |
+| `xml`, which still has Jena's writer | 4.82, 4.45, 4.56 | 4.48, 4.51, 4.54 |
+
+In one run of the suite each, `/sparql` with JSON went from 2.03 to 0.80 s and the Java client from 1.13 to 0.80, beside 0.83 for `/v1`.
+What remains of the command is its start-up and a cold engine under C1, with a flat profile.
+
 [query-shapes.md](query-shapes.md) has the suite `shapes`. The suite `standard` runs `usual`, `results` and `shapes`.
 
 ## A homepage that resists forgery
