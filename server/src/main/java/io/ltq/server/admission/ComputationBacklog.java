@@ -21,8 +21,7 @@ final class ComputationBacklog {
 
     private final int loopCount;
     private final double targetUtilization;
-    private double normalSeconds;
-    private double totalSeconds;
+    private final PriorityBuckets buckets = new PriorityBuckets(MAX_NORMAL_SECONDS);
     private int normalRunnableCount;
     private int totalRunnableCount;
 
@@ -35,16 +34,14 @@ final class ComputationBacklog {
     }
 
     boolean hasRoom(Priority priority, double computationSeconds) {
-        boolean isNormal = priority == Priority.NORMAL;
+        int runnableCount = priority == Priority.NORMAL ? normalRunnableCount : totalRunnableCount;
         return computationSeconds < MIN_COMPUTATION_SECONDS
-                || ((isNormal ? normalSeconds : totalSeconds) < BUCKET_SECONDS_PER_LOOP * loopCount
-                        && (isNormal ? normalRunnableCount : totalRunnableCount) <= loopCount);
+                || (buckets.getLevel(priority) < BUCKET_SECONDS_PER_LOOP * loopCount
+                        && runnableCount <= loopCount);
     }
 
     void replaceCharge(Priority priority, double oldSeconds, double newSeconds) {
-        totalSeconds = Math.max(0, totalSeconds + newSeconds - oldSeconds);
-        normalSeconds = Math.max(
-                0, normalSeconds + getNormalSeconds(priority, newSeconds) - getNormalSeconds(priority, oldSeconds));
+        buckets.replaceCharge(priority, oldSeconds, newSeconds);
     }
 
     void recordBusyTime(long nanos) {
@@ -53,28 +50,26 @@ final class ComputationBacklog {
 
     void advanceClock(double seconds, Collection<Ticket> runningTickets) {
         double loopSeconds = loopCount * seconds;
-        normalSeconds = Math.max(0, normalSeconds - targetUtilization * loopSeconds);
-        totalSeconds = Math.max(0, totalSeconds - targetUtilization * loopSeconds);
+        for (Priority priority : Priority.values()) {
+buckets.drainBucket(priority, targetUtilization * loopSeconds);
+}
         normalRunnableCount = 0;
         totalRunnableCount = 0;
         if (busySeconds >= SATURATED_SHARE * loopSeconds) {
             runningTickets.stream().filter(ticket -> ticket.isComputing).forEach(ticket -> {
                 totalRunnableCount++;
                 normalRunnableCount +=
-                        getNormalSeconds(ticket.priority, ticket.charge.computationSeconds()) > 0 ? 1 : 0;
+                        buckets.getNormalCharge(ticket.priority, ticket.charge.computationSeconds()) > 0 ? 1 : 0;
             });
         }
         busySeconds = 0;
     }
 
     void clear() {
-        normalSeconds = 0;
-        totalSeconds = 0;
+        buckets.clear();
         normalRunnableCount = 0;
         totalRunnableCount = 0;
     }
 
-    private static double getNormalSeconds(Priority priority, double seconds) {
-        return priority == Priority.NORMAL && seconds <= MAX_NORMAL_SECONDS ? seconds : 0;
-    }
+    
 }

@@ -18,8 +18,7 @@ final class WorkBacklog {
     private static final double USER_RATE_SHARE = 0.05;
 
     private final Map<String, Double> userBacklogs = new HashMap<>();
-    private double normalBacklog;
-    private double totalBacklog;
+    private final PriorityBuckets buckets = new PriorityBuckets(MAX_NORMAL_WORK);
 
     Priority getPriority(String user, double expectedWork) {
         return userBacklogs.getOrDefault(user, 0.0) + expectedWork <= MAX_NORMAL_WORK ? Priority.NORMAL : Priority.LOW;
@@ -27,36 +26,27 @@ final class WorkBacklog {
 
     /** Returns the backlog that a new query of {@code priority} competes with. */
     double getBacklog(Priority priority) {
-        return priority == Priority.NORMAL ? normalBacklog : totalBacklog;
+        return buckets.getLevel(priority);
     }
 
     /** Replaces the charge of one query, which was admitted with {@code priority}. */
     void replaceCharge(String user, Priority priority, double oldWork, double newWork) {
-        totalBacklog = Math.max(0, totalBacklog + newWork - oldWork);
+        buckets.replaceCharge(priority, oldWork, newWork);
         if (priority == Priority.NORMAL) {
-            normalBacklog = Math.max(0, normalBacklog + getNormalWork(newWork) - getNormalWork(oldWork));
             double userIncrease = Math.min(newWork, MAX_NORMAL_WORK) - Math.min(oldWork, MAX_NORMAL_WORK);
             userBacklogs.put(user, Math.max(0, userBacklogs.getOrDefault(user, 0.0) + userIncrease));
         }
     }
 
     void clear() {
-        totalBacklog = 0;
-        normalBacklog = 0;
+        buckets.clear();
     }
 
     void drainWork(Priority priority, double work) {
-        if (priority == Priority.NORMAL) {
-            normalBacklog = Math.max(0, normalBacklog - work);
-            return;
-        }
-        totalBacklog = Math.max(0, totalBacklog - work);
+        buckets.drainBucket(priority, work);
+if (priority == Priority.LOW) {
         userBacklogs.replaceAll((user, backlog) -> backlog - USER_RATE_SHARE * work);
         userBacklogs.values().removeIf(backlog -> backlog <= 0);
-    }
-
-    /** A query that turns out to be very large loses its priority, so its work is repaid from the remaining capacity. */
-    private static double getNormalWork(double work) {
-        return work <= MAX_NORMAL_WORK ? work : 0;
-    }
+}
+}
 }
