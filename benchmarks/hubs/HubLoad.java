@@ -5,7 +5,6 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
 import io.ltq.api.Reason;
 import io.ltq.api.client.LtqClient;
-import io.ltq.cli.cluster.ClusterDescription;
 import io.ltq.simulator.auth.TokenIssuer;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Workload;
@@ -13,6 +12,7 @@ import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.io.File;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,27 +41,30 @@ public final class HubLoad {
     }
 
     private final World world;
-    private final ClusterDescription cluster;
+    private final List<ProcessHandle> nodeProcesses;
     private final LtqClient client;
     private final TokenIssuer issuer;
     private final SplittableRandom random = new SplittableRandom();
 
-    private HubLoad(WorldDescriptor descriptor, ClusterDescription cluster) {
-        this.cluster = cluster;
+    private HubLoad(WorldDescriptor descriptor, List<URI> nodeUrls, List<ProcessHandle> nodeProcesses) {
+        this.nodeProcesses = nodeProcesses;
         world = new World(descriptor.settings(), descriptor.layout());
-        client = LtqClient.newBuilder(cluster.listNodeUrls()).setBusyTimeout(BUSY_TIMEOUT).build();
+        client = LtqClient.newBuilder(nodeUrls).setBusyTimeout(BUSY_TIMEOUT).build();
         issuer = new TokenIssuer(world);
     }
 
-    /** Takes world.json, cluster.json and either "followers" or the Unix time of a burst. */
+    /** Takes world.json, the nodes' URLs, their process ids, and either "followers" or the Unix time of a burst. */
     public static void main(String[] arguments) throws Exception {
         HubLoad load = new HubLoad(
                 Json.MAPPER.readValue(new File(arguments[0]), WorldDescriptor.class),
-                Json.MAPPER.readValue(new File(arguments[1]), ClusterDescription.class));
-        if (arguments[2].equals("followers")) {
+                Stream.of(arguments[1].split(",")).map(URI::create).toList(),
+                Stream.of(arguments[2].split(","))
+                        .map(id -> ProcessHandle.of(Long.parseLong(id)).orElseThrow())
+                        .toList());
+        if (arguments[3].equals("followers")) {
             load.compareFollowers();
         } else {
-            load.runBurst(1_000 * Long.parseLong(arguments[2]));
+            load.runBurst(1_000 * Long.parseLong(arguments[3]));
         }
     }
 
@@ -95,8 +98,8 @@ public final class HubLoad {
     }
 
     private long readNodeCpuNanos() {
-        return cluster.nodes().stream()
-                .map(node -> ProcessHandle.of(node.pid()).orElseThrow().info())
+        return nodeProcesses.stream()
+                .map(ProcessHandle::info)
                 .mapToLong(info -> info.totalCpuDuration().orElseThrow().toNanos())
                 .sum();
     }
