@@ -193,8 +193,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
         try {
             LogFailures.awaitResults(
-                    "copy the records",
-                    records.stream().map(log::appendUrgentRecord).toList());
+                    "copy the records", records.stream().map(log::appendRecord).toList());
             LogWriter successor = new LogWriter(config.nodeId(), config.incarnation(), writer.generation() + 1);
             if (!claims.storeClaim(id, new ClaimStore.Claim(log.getLocation(), successor))) {
                 throw createClaimConflict();

@@ -67,7 +67,8 @@ final class LogWorkload {
     private static void appendFrom(int index, WritableLog log, ScheduledExecutorService scheduler) {
         long startNanos = System.nanoTime();
         byte[] record = createRecord(log.queryId(), index);
-        (index == 1 ? log.log().appendUrgentRecord(record) : log.log().appendRecord(record))
+        log.log()
+                .appendRecord(record)
                 .thenRun(() -> System.out.println(
                         log.queryId() + " " + (index + 1) + " " + (System.nanoTime() - startNanos) / 1000));
         if (index + 1 < RECORD_COUNT) {

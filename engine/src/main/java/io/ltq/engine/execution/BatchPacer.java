@@ -16,7 +16,7 @@ final class BatchPacer {
     private static final long MAX_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long MAX_COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int AGE_PER_RESPONSE_DELAY = 64;
-    private static final int AGE_PER_COMMIT_DELAY = 24;
+    private static final int AGE_PER_COMMIT_DELAY = 48;
 
     private final SliceScheduler scheduler;
     private final QueryTimings timings;

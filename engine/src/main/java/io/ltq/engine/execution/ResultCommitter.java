@@ -25,6 +25,9 @@ import java.util.function.Consumer;
 final class ResultCommitter implements RowSink {
     private static final int PIN_TERMS_PER_CALL = 16_384;
 
+    /** With only one, rows would wait for the previous group commit and then for their own. See journal/row-latency.md. */
+    private static final int MAX_OUTSTANDING_APPENDS = 4;
+
     /** An outstanding append, after which the log has {@code rowCount} rows. */
     private record Append(CompletableFuture<Void> future, int rowCount) {}
 
@@ -38,7 +41,6 @@ final class ResultCommitter implements RowSink {
     private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
     private RecordWriter writer;
     private boolean isCommitting;
-    private boolean hasAppendedRows;
     private boolean hasDurableRecord;
     private boolean hasFailed;
 
@@ -125,9 +127,9 @@ final class ResultCommitter implements RowSink {
         return hasDurableRecord;
     }
 
-    /** Returns whether rows may be appended now. This executor's first rows do not wait for its first record. */
+    /** Returns whether rows may be appended now. */
     boolean mayStartCommit() {
-        return !hasAppendedRows || !hasOutstandingAppends();
+        return appends.size() < MAX_OUTSTANDING_APPENDS;
     }
 
     boolean hasOutstandingAppends() {
@@ -146,12 +148,10 @@ final class ResultCommitter implements RowSink {
     private void appendRecord(int rowCount) {
         CompletableFuture<Void> future;
         try {
-            byte[] record = writer.takeRecord();
-            future = rowCount > 0 && !hasAppendedRows ? log.appendUrgentRecord(record) : log.appendRecord(record);
+            future = log.appendRecord(writer.takeRecord());
         } catch (RuntimeException e) {
             future = CompletableFuture.failedFuture(e);
         }
-        hasAppendedRows |= rowCount > 0;
         appends.add(new Append(future, rowCount));
         future.whenComplete((result, exception) -> wakeUpAction.run());
     }

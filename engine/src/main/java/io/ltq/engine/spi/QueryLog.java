@@ -12,11 +12,6 @@ public interface QueryLog extends AutoCloseable {
      */
     CompletableFuture<Void> appendRecord(byte[] record);
 
-    /** As {@link #appendRecord}, for a query's first rows: the record does not wait to share a commit. */
-    default CompletableFuture<Void> appendUrgentRecord(byte[] record) {
-        return appendRecord(record);
-    }
-
     /** Declares that this executor appends nothing more, which starts the retention period. */
     @Override
     void close();

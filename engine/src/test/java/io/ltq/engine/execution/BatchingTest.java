@@ -37,11 +37,25 @@ class BatchingTest {
             int offset = friend - firstNamedFriend;
             scheduler.runUntil(() -> query.getRowCount() > offset);
             assertThat(scheduler.getElapsedMillis() - SEED_DELAY_MILLIS - friend)
-                    .isLessThanOrEqualTo(20 + 50);
+                    .isLessThanOrEqualTo(20 + 35);
         }
         simulation.finishQuery(query);
         assertThat(scheduler.getElapsedMillis()).isEqualTo(SEED_DELAY_MILLIS + FRIEND_COUNT - 1);
-        assertThat(log.getRecords()).hasSizeLessThan(20);
+        assertThat(log.getRecords()).hasSizeLessThan(25);
+    }
+
+    @Test
+    void appendsRowsBeforeEarlierRowsAreDurable() {
+        web.putTurtle("me", "<me> :follows <friend>, <slow> ; :name 'Me' .");
+        web.putTurtle("friend", "<friend> :name 'Friend' .");
+        web.setDelayMillis(path -> path.equals("slow") ? 1_000 : 10);
+        log.setLatencyMillis(100);
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows?/:name ?name }"), log);
+
+        scheduler.runUntil(() -> query.getRowCount() == 2);
+
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(10 + 10 + 100);
     }
 
     @Test

@@ -36,8 +36,6 @@ final class LedgerWriter {
 
     /** Long enough that a busy writer's next commit makes the confirming entry unnecessary. */
     private static final long CONFIRMATION_DELAY_MILLIS = 100;
-    /** Under load, a record that is not urgent waits up to this many commit intervals to join another's commit. */
-    private static final int DEFERRED_INTERVAL_FACTOR = 2;
 
     private static final long RESCHEDULE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -50,8 +48,7 @@ final class LedgerWriter {
     private volatile long leaseStartNanos;
 
     // Guarded by this.
-    private final CommitPacer urgentPacer;
-    private final CommitPacer deferredPacer;
+    private final CommitPacer pacer;
     private List<Runnable> commands = new ArrayList<>();
     private @Nullable ScheduledFuture<?> scheduledCommit;
     private boolean isIdle = true;
@@ -71,9 +68,7 @@ final class LedgerWriter {
         this.owner = owner;
         this.context = context;
         this.leaseStartNanos = leaseStartNanos;
-        urgentPacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
-        deferredPacer =
-                new CommitPacer(context.commitInterval().multipliedBy(DEFERRED_INTERVAL_FACTOR), leaseStartNanos);
+        pacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
     }
 
     WriteAdvHandle getHandle() {
@@ -115,11 +110,11 @@ final class LedgerWriter {
         return isSealed && openLogCount == 0 && isIdle;
     }
 
-    CompletableFuture<Void> appendRecord(int slot, byte[] record, boolean isUrgent) {
+    CompletableFuture<Void> appendRecord(int slot, byte[] record) {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         context.counters().records().increment();
         context.counters().bytes().add(record.length);
-        if (!submitCommand(() -> packer.addRecord(slot, record, completion), isUrgent ? urgentPacer : deferredPacer)) {
+        if (!submitCommand(() -> packer.addRecord(slot, record, completion))) {
             completion.completeExceptionally(failure.get());
         }
         return completion;
@@ -127,13 +122,13 @@ final class LedgerWriter {
 
     synchronized void closeLog(int slot) {
         openLogCount--;
-        submitCommand(() -> packer.closeSlot(slot), deferredPacer);
+        submitCommand(() -> packer.closeSlot(slot));
     }
 
     /** Writes an entry even if no record is pending, unless the ledger is unused. */
     synchronized void requestEntry() {
         if (slotCount > 0) {
-            submitCommand(packer::requestEntry, urgentPacer);
+            submitCommand(packer::requestEntry);
         }
     }
 
@@ -159,7 +154,7 @@ final class LedgerWriter {
         packer.failRecords(cause);
     }
 
-    private synchronized boolean submitCommand(Runnable command, CommitPacer pacer) {
+    private synchronized boolean submitCommand(Runnable command) {
         if (failure.get() != null) {
             return false;
         }
@@ -179,9 +174,7 @@ final class LedgerWriter {
         List<Runnable> taken = commands;
         commands = new ArrayList<>();
         scheduledCommit = null;
-        long nowNanos = context.clock().getNanos();
-        urgentPacer.recordCommit(nowNanos);
-        deferredPacer.recordCommit(nowNanos);
+        pacer.recordCommit(context.clock().getNanos());
         return taken;
     }
 

@@ -27,19 +27,10 @@ public final class SlotLog implements QueryLog {
 
     @Override
     public CompletableFuture<Void> appendRecord(byte[] record) {
-        return submitRecord(record, false);
-    }
-
-    @Override
-    public CompletableFuture<Void> appendUrgentRecord(byte[] record) {
-        return submitRecord(record, true);
-    }
-
-    private CompletableFuture<Void> submitRecord(byte[] record, boolean isUrgent) {
         return isClosed
                 ? CompletableFuture.failedFuture(
                         new IllegalStateException("The log at " + getLocation() + " is closed"))
-                : writer.appendRecord(slot, record, isUrgent);
+                : writer.appendRecord(slot, record);
     }
 
     @Override
