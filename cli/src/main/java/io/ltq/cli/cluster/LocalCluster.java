@@ -122,6 +122,11 @@ public final class LocalCluster {
         // A node sizes its threads and its admission by its processors, so each is told of its share only.
         List<String> jvmOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount="
                 + Math.max(2, Runtime.getRuntime().availableProcessors() / layout.nodeCount())));
+        // bin/ltq names the file only if its options apply.
+        String optionFile = System.getProperty("ltq.nodeOptionFile");
+        if (optionFile != null) {
+            jvmOptions.add("@" + optionFile);
+        }
         jvmOptions.addAll(nodeJvmOptions);
         List<String> sharedArguments = new ArrayList<>(nodeArguments);
         sharedArguments.add("--coordinators=" + String.join(",", layout.listCoordinatorAddresses()));

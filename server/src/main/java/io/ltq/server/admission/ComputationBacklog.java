@@ -36,8 +36,7 @@ final class ComputationBacklog {
     boolean hasRoom(Priority priority, double computationSeconds) {
         int runnableCount = priority == Priority.NORMAL ? normalRunnableCount : totalRunnableCount;
         return computationSeconds < MIN_COMPUTATION_SECONDS
-                || (buckets.getLevel(priority) < BUCKET_SECONDS_PER_LOOP * loopCount
-                        && runnableCount <= loopCount);
+                || (buckets.getLevel(priority) < BUCKET_SECONDS_PER_LOOP * loopCount && runnableCount <= loopCount);
     }
 
     void replaceCharge(Priority priority, double oldSeconds, double newSeconds) {
@@ -51,8 +50,8 @@ final class ComputationBacklog {
     void advanceClock(double seconds, Collection<Ticket> runningTickets) {
         double loopSeconds = loopCount * seconds;
         for (Priority priority : Priority.values()) {
-buckets.drainBucket(priority, targetUtilization * loopSeconds);
-}
+            buckets.drainBucket(priority, targetUtilization * loopSeconds);
+        }
         normalRunnableCount = 0;
         totalRunnableCount = 0;
         if (busySeconds >= SATURATED_SHARE * loopSeconds) {
@@ -70,6 +69,4 @@ buckets.drainBucket(priority, targetUtilization * loopSeconds);
         normalRunnableCount = 0;
         totalRunnableCount = 0;
     }
-
-    
 }

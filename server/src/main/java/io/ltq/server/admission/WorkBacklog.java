@@ -44,9 +44,9 @@ final class WorkBacklog {
 
     void drainWork(Priority priority, double work) {
         buckets.drainBucket(priority, work);
-if (priority == Priority.LOW) {
-        userBacklogs.replaceAll((user, backlog) -> backlog - USER_RATE_SHARE * work);
-        userBacklogs.values().removeIf(backlog -> backlog <= 0);
-}
-}
+        if (priority == Priority.LOW) {
+            userBacklogs.replaceAll((user, backlog) -> backlog - USER_RATE_SHARE * work);
+            userBacklogs.values().removeIf(backlog -> backlog <= 0);
+        }
+    }
 }
