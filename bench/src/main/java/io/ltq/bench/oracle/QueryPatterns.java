@@ -33,6 +33,10 @@ public final class QueryPatterns {
         return patterns;
     }
 
+    Set<Node> getValuesTerms() {
+        return variablesByValue.keySet();
+    }
+
     /** Returns the variables that a VALUES clause binds to {@code value}. */
     Set<Var> getVariablesBoundTo(Node value) {
         return variablesByValue.getOrDefault(value, Set.of());

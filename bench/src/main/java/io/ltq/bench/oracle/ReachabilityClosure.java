@@ -122,7 +122,7 @@ public final class ReachabilityClosure {
         }
     }
 
-    private static @Nullable String getDocumentUrl(Node term) {
+    static @Nullable String getDocumentUrl(Node term) {
         if (!term.isURI()) {
             return null;
         }

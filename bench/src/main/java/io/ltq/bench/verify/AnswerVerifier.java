@@ -6,6 +6,7 @@ import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
+import io.ltq.api.Reason;
 import io.ltq.bench.oracle.DocumentGraphs;
 import io.ltq.bench.oracle.QueryPatterns;
 import io.ltq.bench.oracle.ReachabilityClosure;
@@ -49,7 +50,7 @@ public final class AnswerVerifier {
     private AnswerVerifier(Manifest manifest, List<QueryEvent> events) {
         this.manifest = manifest;
         this.events = events;
-        this.query = QueryFactory.create(manifest.query(), Syntax.syntaxSPARQL_11);
+        this.query = parseQuery(manifest.query());
         this.collector = new ViolationCollector(manifest.id());
     }
 
@@ -65,9 +66,14 @@ public final class AnswerVerifier {
         return verifier.collector.getViolations();
     }
 
+    static Query parseQuery(String sparql) {
+        return QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
+    }
+
     private void runChecks(DocumentSource source) {
         List<Map<String, RdfTerm>> rows = arrangeRows();
         checkLabel(rows.size());
+        checkLimitReached(rows.size());
         DocumentGraphs documents = new DocumentGraphs(source::findJsonLdContext);
         if (manifest.documents().stream().allMatch(entry -> loadEntry(entry, source, documents))) {
             checkReachability(documents);
@@ -117,6 +123,15 @@ public final class AnswerVerifier {
         manifest.documents().stream()
                 .filter(entry -> !hasRequiredFields(entry))
                 .forEach(entry -> collector.addViolation(Check.LABEL, "the outcome lacks a field in " + entry));
+    }
+
+    /** The rows of CONSTRUCT and DESCRIBE are triples, whose number does not show whether LIMIT was reached. */
+    private void checkLimitReached(int rowCount) {
+        boolean isPossible = (query.isAskType() && rowCount > 0)
+                || (query.hasLimit() && (!query.isSelectType() || rowCount == query.getLimit()));
+        if (!isPossible && countEntries(ManifestEntry::reason).containsKey(Reason.LIMIT_REACHED)) {
+            collector.addViolation(Check.OUTCOME, "limit_reached is listed, but " + rowCount + " rows reach no limit");
+        }
     }
 
     static boolean hasRequiredFields(ManifestEntry entry) {

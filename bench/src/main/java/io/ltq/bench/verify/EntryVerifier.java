@@ -131,7 +131,9 @@ final class EntryVerifier implements DocumentSource {
             // Every simulated document must be fetchable, the hub's too.
             case TOO_LARGE, BLOCKED_ADDRESS -> false;
             // These depend on other queries or on the client; they count against coverage instead.
-            case POD_RATE_LIMIT, LIMIT_REACHED, CANCELLED -> true;
+            case POD_RATE_LIMIT, CANCELLED -> true;
+            // AnswerVerifier compares this reason with the rows.
+            case LIMIT_REACHED -> true;
         };
     }
 

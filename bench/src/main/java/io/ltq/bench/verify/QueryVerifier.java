@@ -4,6 +4,8 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Manifest;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.bench.oracle.RequestDefaults;
 import io.ltq.bench.record.Canaries;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.QueryRecord.Attempt;
@@ -34,7 +36,12 @@ public final class QueryVerifier {
     public List<Violation> verifyQuery(QueryRecord record) {
         Optional<QueryEvent.Accepted> accepted = record.findEvent(QueryEvent.Accepted.class);
         if (accepted.isEmpty()) {
-            return List.of();
+            return record.events().isEmpty()
+                    ? List.of()
+                    : List.of(new Violation(
+                            Check.TERMINATION,
+                            "user " + record.submission().viewer(),
+                            "the stream has no accepted event"));
         }
         ViolationCollector collector = new ViolationCollector(accepted.get().id());
         checkLifecycle(record, collector);
@@ -92,16 +99,13 @@ public final class QueryVerifier {
             QueryRequest request, QueryEvent.Accepted accepted, Manifest manifest, ViolationCollector collector) {
         collector.requireEqual(Check.LABEL, "manifest.id", manifest.id(), accepted.id());
         collector.requireEqual(Check.LABEL, "manifest.query", manifest.query(), request.query());
-        collector.requireEqual(
-                Check.REACHABILITY,
-                "manifest.seeds",
-                Set.copyOf(manifest.seeds()),
-                Set.copyOf(request.seeds() == null ? accepted.seeds() : request.seeds()));
-        collector.requireEqual(
-                Check.REACHABILITY,
-                "manifest.reachability",
-                manifest.reachability(),
-                request.reachability() == null ? accepted.reachability() : request.reachability());
+        RequestDefaults defaults = new RequestDefaults(request, AnswerVerifier.parseQuery(request.query()));
+        Set<String> seeds = defaults.resolveSeeds();
+        Reachability reachability = defaults.resolveReachability();
+        collector.requireEqual(Check.REACHABILITY, "accepted.seeds", Set.copyOf(accepted.seeds()), seeds);
+        collector.requireEqual(Check.REACHABILITY, "manifest.seeds", Set.copyOf(manifest.seeds()), seeds);
+        collector.requireEqual(Check.REACHABILITY, "accepted.reachability", accepted.reachability(), reachability);
+        collector.requireEqual(Check.REACHABILITY, "manifest.reachability", manifest.reachability(), reachability);
     }
 
     /** Omits the previews before the last resume, since a successor may read other versions of their documents. */

@@ -85,6 +85,29 @@ class QueryVerifierTest {
                         record -> record.withObject("/submission/request/reachability")
                                 .put("rule", "all")),
                 createDefect(
+                        "seeds other than the default",
+                        Check.REACHABILITY,
+                        record -> listEchoes(record)
+                                .forEach(echo -> echo.withArrayProperty("seeds")
+                                        .add(RECORD.manifest().seeds().get(0) + "-other"))),
+                createDefect(
+                        "scope other than the default",
+                        Check.REACHABILITY,
+                        record -> listEchoes(record)
+                                .forEach(echo -> echo.withObject("/reachability")
+                                        .putArray("within")
+                                        .add("http://"))),
+                createDefect(
+                        "limit_reached without LIMIT",
+                        Check.OUTCOME,
+                        record -> findEntry(record, hasOutcome("failed"))
+                                .put("outcome", "skipped")
+                                .put("reason", "limit_reached")),
+                createDefect(
+                        "no accepted event",
+                        Check.TERMINATION,
+                        record -> getEvents(record).remove(0)),
+                createDefect(
                         "complete despite failures",
                         Check.LABEL,
                         record -> getEnd(record).put("status", "complete")),
@@ -254,6 +277,11 @@ class QueryVerifierTest {
     private static ObjectNode findEntry(ObjectNode record, Predicate<JsonNode> condition) {
         return (ObjectNode)
                 getEntries(record).valueStream().filter(condition).findFirst().orElseThrow();
+    }
+
+    /** Returns the accepted event and the manifest, which both report the seeds and the rule. */
+    private static List<JsonNode> listEchoes(ObjectNode record) {
+        return List.of(record.at("/events/0/event"), record.get("manifest"));
     }
 
     private static ArrayNode getEntries(ObjectNode record) {

@@ -1,0 +1,52 @@
+package io.ltq.bench.oracle;
+
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.core.TriplePath;
+import org.apache.jena.vocabulary.RDF;
+
+/** Applies the defaults of docs/reachability.md to {@code request}, whose parsed text is {@code query}. */
+public record RequestDefaults(QueryRequest request, Query query) {
+    public Set<String> resolveSeeds() {
+        if (request.seeds() != null) {
+            return Set.copyOf(request.seeds());
+        }
+        return Stream.concat(streamSeedCandidates(new QueryPatterns(query)), query.getResultURIs().stream())
+                .filter(term -> ReachabilityClosure.getDocumentUrl(term) != null)
+                .map(Node::getURI)
+                .collect(Collectors.toSet());
+    }
+
+    public Reachability resolveReachability() {
+        Reachability requested = request.reachability();
+        if (requested != null && requested.rule() != null) {
+            return requested;
+        }
+        QueryPatterns patterns = new QueryPatterns(query);
+        boolean containsSeed = Stream.concat(
+                        streamSeedCandidates(patterns),
+                        patterns.getPatterns().stream().map(TriplePath::getObject))
+                .filter(Node::isURI)
+                .map(Node::getURI)
+                .anyMatch(resolveSeeds()::contains);
+        return new Reachability(
+                containsSeed ? Reachability.Rule.QUERY : Reachability.Rule.MATCH,
+                null,
+                requested == null ? null : requested.within());
+    }
+
+    /** Returns the terms in VALUES, the subjects, and the objects except those of {@code rdf:type}. */
+    private static Stream<Node> streamSeedCandidates(QueryPatterns patterns) {
+        return Stream.concat(
+                patterns.getValuesTerms().stream(),
+                patterns.getPatterns().stream()
+                        .flatMap(pattern -> RDF.Nodes.type.equals(pattern.getPredicate())
+                                ? Stream.of(pattern.getSubject())
+                                : Stream.of(pattern.getSubject(), pattern.getObject())));
+    }
+}
