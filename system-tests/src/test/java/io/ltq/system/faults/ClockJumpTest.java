@@ -62,9 +62,7 @@ class ClockJumpTest {
                         laggingNode.killProcess();
                     });
 
-            List<QueryRecord> accepted = records.stream()
-                    .filter(record -> !record.wasRefusedAsBusy())
-                    .toList();
+            List<QueryRecord> accepted = PromiseAssertions.requireAcceptedQueries(records);
             PromiseAssertions.assertComplete(PromiseAssertions.assertPromisesKept(
                     deployment,
                     accepted.stream().map(ClockJumpTest::correctFetchTimes).toList()));

@@ -106,7 +106,7 @@ class IsolationTest {
         String id = submitEndlessQuery(owner);
 
         assertHidden(id);
-        deployment.cluster().getNode(owner.getStatus(id).node()).killProcess();
+        deployment.cluster().findExecutor(owner, id).killProcess();
         assertHidden(id);
         assertThat(owner.getStatus(id).state()).isEqualTo(QueryStatus.State.INTERRUPTED);
         owner.cancelQuery(id);
@@ -118,7 +118,7 @@ class IsolationTest {
         int viewer = VIEWERS.get(0);
         LtqClient client = deployment.createClient(viewer);
         String id = submitEndlessQuery(client);
-        deployment.cluster().getNode(client.getStatus(id).node()).killProcess();
+        deployment.cluster().findExecutor(client, id).killProcess();
 
         assertFailsWith(
                 ErrorCode.INVALID_TOKEN,
@@ -144,6 +144,7 @@ class IsolationTest {
         assertThat(PromiseAssertions.getEnd(record).reasons()).containsOnlyKeys(Reason.CREDENTIAL_REJECTED);
         // The verifier assumes a valid credential, so it must object to these entries and to nothing else.
         assertThat(new QueryVerifier(deployment.getWorld()).verifyQuery(record))
+                .isNotEmpty()
                 .allMatch(violation -> violation.check() == Check.OUTCOME
                         && violation.detail().contains(Reason.CREDENTIAL_REJECTED.name()));
     }

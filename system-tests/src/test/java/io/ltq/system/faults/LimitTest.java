@@ -90,7 +90,7 @@ class LimitTest {
 
         List<QueryRecord> records = Threads.runConcurrently(40, index -> runQuery(sparql, seed));
 
-        assertThat(records.stream().filter(record -> !record.wasRefusedAsBusy()).map(LimitTest::getErrorCode))
+        assertThat(PromiseAssertions.requireAcceptedQueries(records).stream().map(LimitTest::getErrorCode))
                 .containsOnly(ErrorCode.MEMORY_LIMIT_EXCEEDED);
     }
 
@@ -123,8 +123,7 @@ class LimitTest {
         List<QueryRecord> records = Threads.runConcurrently(
                 30, index -> runQuery("SELECT (COUNT(*) AS ?count) { ?s ?p ?o }", publishDocument(turtle, false)));
 
-        for (QueryRecord record :
-                records.stream().filter(record -> !record.wasRefusedAsBusy()).toList()) {
+        for (QueryRecord record : PromiseAssertions.requireAcceptedQueries(records)) {
             assertThat(record.failure()).as("the client's failure").isNull();
             record.findEvent(QueryEvent.End.class)
                     .ifPresentOrElse(

@@ -43,7 +43,7 @@ class NodeFailureTest extends SharedDeploymentTest {
     }
 
     @Test
-    void survivesASecondCrashDuringTheTakeover() throws Exception {
+    void survivesACrashOfTheSuccessorAfterTheTakeover() throws Exception {
         FaultRun.verifyScenario(deployment, run -> {
             FaultRun.StreamingQuery query = run.findStreamingQuery();
             query.executor().killProcess();

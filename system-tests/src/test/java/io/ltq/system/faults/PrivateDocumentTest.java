@@ -159,10 +159,7 @@ class PrivateDocumentTest {
                     if (event instanceof QueryEvent.Accepted accepted) {
                         id.set(accepted.id());
                     } else if (event instanceof QueryEvent.Row row && row.offset() == 0) {
-                        deployment
-                                .cluster()
-                                .getNode(client.getStatus(id.get()).node())
-                                .killProcess();
+                        deployment.cluster().findExecutor(client, id.get()).killProcess();
                         authorizedTokens.remove(token.getAndSet(refreshedToken));
                     }
                 });

@@ -38,9 +38,7 @@ class ResumeTest {
 
             QueryRecord record = Deployment.recordQuery(client, query.viewer(), request, event -> {
                 if (event instanceof QueryEvent.Accepted accepted) {
-                    executor.set(deployment
-                            .cluster()
-                            .getNode(client.getStatus(accepted.id()).node()));
+                    executor.set(deployment.cluster().findExecutor(client, accepted.id()));
                 } else if (event instanceof QueryEvent.Row row && row.offset() == 0) {
                     executor.get().killProcess();
                 }

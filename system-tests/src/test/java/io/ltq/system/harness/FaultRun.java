@@ -124,9 +124,6 @@ public final class FaultRun {
     public ClusterProcess findExecutor(StreamingQuery query) {
         return deployment
                 .cluster()
-                .getNode(deployment
-                        .createClient(query.query().viewer())
-                        .getStatus(query.id())
-                        .node());
+                .findExecutor(deployment.createClient(query.query().viewer()), query.id());
     }
 }

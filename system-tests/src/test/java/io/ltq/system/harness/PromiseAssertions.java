@@ -29,8 +29,7 @@ public final class PromiseAssertions {
      */
     public static List<QueryRecord> assertPromisesKept(Deployment deployment, List<QueryRecord> records)
             throws IOException {
-        List<QueryRecord> accepted =
-                records.stream().filter(record -> !record.wasRefusedAsBusy()).toList();
+        List<QueryRecord> accepted = requireAcceptedQueries(records);
         SimulatorReport report = deployment.simulator().getReport();
         System.out.printf(
                 "%d queries offered, %d accepted, %d resumed, the longest took %d ms%n",
@@ -41,7 +40,6 @@ public final class PromiseAssertions {
                         .mapToLong(record -> record.toTimeRange().toMillis())
                         .max()
                         .orElse(0));
-        assertThat(accepted).isNotEmpty();
         assertPodLimitKept(report);
         accepted.parallelStream().forEach(deployment::assertVerified);
         for (ClusterProcess node : deployment.cluster().getNodes()) {
@@ -49,6 +47,14 @@ public final class PromiseAssertions {
                     .as("the errors that %s logged", node)
                     .isEmpty();
         }
+        return accepted;
+    }
+
+    /** Returns the queries that were not refused as {@code busy}, and asserts that there is at least one. */
+    public static List<QueryRecord> requireAcceptedQueries(List<QueryRecord> records) {
+        List<QueryRecord> accepted =
+                records.stream().filter(record -> !record.wasRefusedAsBusy()).toList();
+        assertThat(accepted).as("the accepted queries among %d", records.size()).isNotEmpty();
         return accepted;
     }
 
