@@ -70,6 +70,13 @@ public final class OpenLoopLoad implements AutoCloseable {
                 CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))::isDone);
     }
 
+    /** Removes and returns the records of the queries that have ended or failed. */
+    public List<QueryRecord> removeFinishedRecords() {
+        List<QueryRecord> records = new ArrayList<>();
+        queries.removeIf(query -> query.isDone() && records.add(query.join()));
+        return records;
+    }
+
     /** Stops the arrivals and returns all records, once every query has ended or failed. */
     public List<QueryRecord> finishQueries() throws InterruptedException, ExecutionException {
         isStopped = true;

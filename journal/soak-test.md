@@ -1,0 +1,40 @@
+# A soak test that fits in CI
+
+A first draft passed only with tolerances that would hide a leak: in 150 s, the descriptors of three nodes rose from 741
+to 818 and their disk from 21 to 88 MB. Other load ran on the machine during all runs below.
+
+## What rose
+
+One node's descriptors by kind, its files by suffix and its class histogram, over 180 s:
+
+| Resource | Cause | Levels off |
+| --- | --- | --- |
+| Descriptors | Connections to the API rose from 12 to 68, because the draft created an HTTP client for every 40 queries. Connections to pods stayed at 16, and open log and index files at 2 to 12 | Within 30 s, with one client |
+| Disk | The bookie's journal file rose from 1.5 to 26 MB. Entry logs stayed below 5 MB | The file is replaced at 32 MiB, which takes about 100 s at 8 small homepages a second |
+| Heap | 0.46 MB in 106 s, mostly cached documents and verified tokens | Both caches expire, after at most 1 and 5 minutes |
+
+None of these grows without bound.
+
+## The design
+
+- The load never stops. The draft paused for each sample, and an idle node clears state that could otherwise accumulate.
+- The journal has an absolute bound, since its period is longer than a third of the short run. A smaller journal file
+  would have needed a node option that only this test uses.
+- The other resources are compared by their medians in the second and the last third. Running queries and checkpoints
+  move single samples: over three nodes, the heap by 9 MB and the entry logs by 18 MB.
+- Verifying every answer took about 20 s per sample and left three samples in a third. Now two answers per sample are
+  verified, and the others must be complete.
+
+## It fails on a leak
+
+A temporary change kept each query, 64 KiB of direct memory per query and an open file for every fourth, and deleted no
+ledger. The growth of the medians, with G1 on JDK 17 and while every answer was still verified:
+
+| | Live heap | Direct memory | Descriptors | Disk without the journal |
+| --- | --- | --- | --- | --- |
+| Unchanged | 3.7 MB | 0.3 MB | -1 | -12 MB |
+| With the leaks | 16.0 MB | 28.4 MB | 224 | 54.7 MB |
+| Tolerance | 12.6 MB | 16.8 MB | 40 | 25.2 MB |
+
+About 400 queries lie between the two medians, so the short run detects a heap leak from about 30 KB per query. The
+30-minute run has the same tolerances, and so detects a twelfth of that.
