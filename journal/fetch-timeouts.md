@@ -60,7 +60,7 @@ it, because DNS, TCP, TLS and the preface are four round trips to a distant orig
 not, or a server that accepts and then hangs would outlast any timeout above 3 s. Attempts are still replaced after at most 3 s,
 but one stays open beside its replacements, so that a slower handshake can succeed.
 
-`blamesNoPodForDelaysOverHttp1` later failed once, and its output was not kept. Reading the code gives three ways, none confirmed:
+`blamesNoPodForDelaysOverHttp1` later failed once, and its output was not kept. Reading the code gives three ways:
 
 | Cause | Why it fits |
 | --- | --- |
@@ -69,6 +69,19 @@ but one stays open beside its replacements, so that a slower handshake can succe
 | Connection attempts are replaced before their 1.5 s have passed | The origin's queue then failed after 3 s. One attempt is now retained |
 
 A failure now prints the simulator's longest stall and the faults during the query, beside the entry's URL. Those distinguish the cases.
+
+Only the first could be reproduced. Other load ran on the machine in all these experiments:
+
+| Experiment | Result |
+| --- | --- |
+| The test beside 8 busy loops on 10 cores (three runs), or 4 on 4 cores (two runs) | Passed |
+| One fetcher, with the delay beginning while a body of 0.1-10 MB was being written | All 25 bodies arrived |
+| One fetcher, 58,530 requests of up to 2.5 s and 10 MB, through 77 periods of delay, on cold and warm pools | One timeout, for which the server had run out of memory |
+| The test with the simulator's JVM paused for 0.8 s every 3 s, once per protocol | Passed |
+| The same for 1.5 s every 4.5 s | HTTP/1.1 failed with a `timeout` of a working pod; HTTP/2 passed |
+
+So a stall of the simulator is the likely cause, though the original failure cannot be examined. The fetcher was not changed: that pod did
+hold the request for over 3 s, and HTTP/1.1 cannot tell a stalled process from a slow document.
 
 ## What remains
 - An origin from which nothing arrives for a whole timeout cannot be told from one that hangs.

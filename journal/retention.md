@@ -47,6 +47,20 @@ Plain zeros would lose data. BookKeeper rewrites its checkpoint file in place; a
 journal from the beginning, and stops at the first zero length. The erased range therefore becomes one padding record.
 `RetentionTest` replays such a journal, and searches all files of an idle node for an expired row.
 
+## Whether the heap retains more
+
+In thirty minutes of load, the heap after young collections rose by 0.3 GiB per node. To tell a leak from uncollected garbage, three nodes with
+a retention of 15 s served 8 homepages a second, and one took a class histogram, with a full collection, each minute. Other load ran on the machine.
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Documents requested from this owner, millions | 1.2 | 2.5 | 3.9 | 5.3 | 6.8 |
+| Live heap, MB | 340 | 293 | 318 | 345 | 289 |
+| The same without the estimate for running queries | 235 | 228 | 237 | 251 | 236 |
+
+No class grew steadily by more than 800 instances; verified tokens and the bookie's index files did most. At the long run's rate, the
+last row would have risen by about 60 MB. Five minutes do not rule out a much slower leak.
+
 ## Claims without an index entry
 
 Version 0.1.0 did not list its claims under their ledger, so the clean-up does not find those that exist at the upgrade. Finding them

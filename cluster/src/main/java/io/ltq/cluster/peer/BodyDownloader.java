@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * owner fetched for this very request.
  */
 final class BodyDownloader {
-    /** Larger bodies are announced instead of sent. */
+    /** Larger bodies are announced instead of sent. No triple block may be larger, since its hash is that of its document. */
     static final int CHUNK_BYTES = 128 * 1024;
 
     private static final int WINDOW_BYTES = 4 * CHUNK_BYTES;

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of one connection: it passes requests to the local fetcher and queues the results. If the connection is
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * thread encodes results, under the connection's lock.
  */
 final class RequestServer {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestServer.class);
     private static final byte[] NO_BODY = new byte[0];
 
     private final PeerConnection connection;
@@ -172,6 +175,9 @@ final class RequestServer {
                         () -> history.restoreSessions(retainedById, new FetchCodec()::readResult),
                         context.backgroundExecutor())
                 .whenComplete((unused, failure) -> {
+                    if (failure != null) {
+                        LOG.warn("Cannot decode the result history; resumed queries fetch the rest again", failure);
+                    }
                     history.clearHistory();
                     retainedById.values().forEach(localFetcher::retainSession);
                 });
