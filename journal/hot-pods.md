@@ -57,3 +57,13 @@ gain of this rule alone has not been measured.
 
 The window was first one lifetime. A popular document is fetched again just after that, so every second response was not stored.
 Two lifetimes took the model from 6,895 to 6,799 requests per homepage at 40 queries/s, and six only to 6,775.
+
+## The test did not offer 1,000 queries a second
+
+`HotPodTest` checked only the accepted queries, so `busy` was the suspected gap. Counting showed no `busy` in about
+48,000 queries, but the cold client sent only about 430 a second. The test now repeats rounds of twelve seconds' queries
+until one has no refusal and reaches the rate, measured from the first submission to the last acceptance.
+
+With the manifest and the replay of every query fetched, on ten overloaded cores, two rounds reached 664 and 591 a second,
+and 3% and 10% of their streams were resumed, for a reason that was not found. With those of every tenth query, a warm-up
+at 400 a second, Shenandoah on the nodes and less other load, the first round reached 1,082 with cache headers and 1,032 without.

@@ -2,6 +2,7 @@ package io.ltq.system.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.Completeness;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.QueryRecord;
@@ -10,6 +11,7 @@ import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldSettings;
+import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.OpenLoopLoad;
@@ -32,6 +34,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Far more queries read one pod than it may receive requests. */
 @Tag("slow")
 class HotPodTest {
+    /** At 1,000 queries per second, a round is twice the burst that admission accepts at any rate limit. */
+    private static final int ROUND_SECONDS = 12;
+
+    /** Offsets the variance of Poisson arrivals and the delay of the last acceptance. */
+    private static final double OFFERED_RATE_FACTOR = 1.1;
+
+    /** Fetching every manifest and replay would triple the clients' requests. */
+    private static final int SAMPLE_INTERVAL = 10;
+
+    private static final int CELEBRITY_POST_COUNT = 5;
+
     @TempDir
     private Path directory;
 
@@ -42,8 +55,12 @@ class HotPodTest {
                 ? FaultRun.WORLD
                 : WorldSettings.of(Variant.HEALTHY, Variant.LIVE_EDITS, Variant.UNCACHED_CELEBRITY);
         try (Deployment deployment = Deployment.start(directory, 3, world)) {
-            PromiseAssertions.assertComplete(offerCelebrityQueries(deployment, 120, 1_000));
-            PromiseAssertions.assertComplete(offerCelebrityQueries(deployment, 1_000, 3_000));
+            // The round at 400 only warms up the JVMs.
+            for (int rate : List.of(120, 400, 1_000)) {
+                Conditions.waitUntil(
+                        rate + " queries per second are accepted and none is refused",
+                        () -> runRound(deployment, rate));
+            }
         }
     }
 
@@ -51,7 +68,8 @@ class HotPodTest {
     void shedsTheDemandThatAPrivateCelebrityCannotServe() throws Exception {
         try (Deployment deployment =
                 Deployment.start(directory, 3, WorldSettings.of(Variant.HEALTHY, Variant.PRIVATE_CELEBRITY))) {
-            List<QueryRecord> records = offerCelebrityQueries(deployment, 30, 600);
+            List<QueryRecord> records = PromiseAssertions.assertPromisesKept(
+                    deployment, offerCelebrityQueries(deployment, 30, 600, /* sampleInterval= */ 1));
 
             Map<Reason, Integer> reasonCounts = new EnumMap<>(Reason.class);
             records.forEach(record -> PromiseAssertions.getEnd(record)
@@ -78,22 +96,54 @@ class HotPodTest {
         }
     }
 
+    /**
+     * Asserts that every accepted query reads the celebrity. Returns whether all queries were accepted, at
+     * {@code minRate} per second or more. If not, the round was a warm-up: cold clients reach less than half of 1,000.
+     */
+    private static boolean runRound(Deployment deployment, int minRate) throws Exception {
+        List<QueryRecord> records = offerCelebrityQueries(
+                deployment, OFFERED_RATE_FACTOR * minRate, ROUND_SECONDS * minRate, SAMPLE_INTERVAL);
+        List<QueryRecord> accepted = PromiseAssertions.requireAcceptedQueries(records);
+        accepted.forEach(HotPodTest::assertCelebrityRead);
+        PromiseAssertions.assertPromisesKept(
+                deployment,
+                accepted.stream().filter(record -> record.manifest() != null).toList());
+        long lastAcceptanceMillis = accepted.stream()
+                .mapToLong(record -> record.submission().scheduledEpochMillis()
+                        + record.events().get(0).millis())
+                .max()
+                .orElseThrow();
+        double acceptedRate = 1_000.0
+                * accepted.size()
+                / (double) (lastAcceptanceMillis - records.get(0).submission().scheduledEpochMillis());
+        System.out.printf(
+                "%d of %d queries were accepted, %.0f per second%n", accepted.size(), records.size(), acceptedRate);
+        return accepted.size() == records.size() && acceptedRate >= minRate;
+    }
+
+    private static void assertCelebrityRead(QueryRecord record) {
+        assertThat(record.failure()).as("the client's failure").isNull();
+        QueryEvent.End end = PromiseAssertions.getEnd(record);
+        assertThat(end.status()).as("the status in %s", end).isEqualTo(Completeness.COMPLETE);
+        assertThat(record.rowMillis()).as("the rows received").hasSize(CELEBRITY_POST_COUNT);
+    }
+
     private static boolean endedBeforeDeadline(QueryRecord record) {
         return record.findMillis(QueryEvent.End.class::isInstance).orElseThrow()
                 < record.submission().request().timeoutMs();
     }
 
-    private static List<QueryRecord> offerCelebrityQueries(Deployment deployment, double rate, int queryCount)
-            throws Exception {
+    private static List<QueryRecord> offerCelebrityQueries(
+            Deployment deployment, double rate, int queryCount, int sampleInterval) throws Exception {
         RandomGenerator viewerRandom = new SplittableRandom(OpenLoopLoad.SEED);
         List<UserQuery> queries = Stream.generate(
                         () -> UserQuery.sampleQuery(deployment.getWorld(), QueryShape.CELEBRITY, viewerRandom))
                 .limit(1_000)
                 .toList();
-        try (OpenLoopLoad load =
-                new OpenLoopLoad(deployment, rate, random -> queries.get(random.nextInt(queries.size())))) {
+        try (OpenLoopLoad load = new OpenLoopLoad(
+                deployment, rate, sampleInterval, random -> queries.get(random.nextInt(queries.size())))) {
             load.waitForArrivals(queryCount);
-            return PromiseAssertions.assertPromisesKept(deployment, load.finishQueries());
+            return load.finishQueries();
         }
     }
 }

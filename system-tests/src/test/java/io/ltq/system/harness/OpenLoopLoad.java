@@ -3,6 +3,7 @@ package io.ltq.system.harness;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.record.QueryRecorder;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import java.util.ArrayList;
@@ -43,9 +44,15 @@ public final class OpenLoopLoad implements AutoCloseable {
 
     /** Starts {@code rate} arrivals per second, each drawn by {@code querySource}. */
     public OpenLoopLoad(Deployment deployment, double rate, Function<RandomGenerator, UserQuery> querySource) {
+        this(deployment, rate, /* sampleInterval= */ 1, querySource);
+    }
+
+    /** Records the rows, the manifest and the replay of only every {@code sampleInterval}th query. */
+    public OpenLoopLoad(
+            Deployment deployment, double rate, int sampleInterval, Function<RandomGenerator, UserQuery> querySource) {
         this.deployment = deployment;
         client = deployment.cluster().createClient();
-        arrivals = threads.submit(() -> offerQueries(rate, querySource));
+        arrivals = threads.submit(() -> offerQueries(rate, sampleInterval, querySource));
     }
 
     /** Returns, by id, the queries that have sent a row and have not ended. */
@@ -94,21 +101,25 @@ public final class OpenLoopLoad implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private void offerQueries(double rate, Function<RandomGenerator, UserQuery> querySource) {
+    private void offerQueries(double rate, int sampleInterval, Function<RandomGenerator, UserQuery> querySource) {
         SplittableRandom random = new SplittableRandom(SEED);
         long arrivalNanos = System.nanoTime();
-        while (!isStopped) {
+        for (int index = 0; !isStopped; index++) {
+            boolean isSampled = index % sampleInterval == 0;
             RandomGenerator queryRandom = random.split();
-            queries.add(CompletableFuture.supplyAsync(() -> runQuery(querySource.apply(queryRandom)), threads));
+            queries.add(
+                    CompletableFuture.supplyAsync(() -> runQuery(querySource.apply(queryRandom), isSampled), threads));
             arrivalNanos += (long) (1e9 * random.nextExponential() / rate);
             LockSupport.parkNanos(arrivalNanos - System.nanoTime());
         }
     }
 
-    private QueryRecord runQuery(UserQuery query) {
+    private QueryRecord runQuery(UserQuery query, boolean isSampled) {
         String token = deployment.getToken(query.viewer());
         AtomicReference<String> id = new AtomicReference<>();
-        return Deployment.recordQuery(client.withTokenSupplier(() -> token), query.viewer(), query.request(), event -> {
+        QueryRecord.Submission submission =
+                new QueryRecord.Submission(query.viewer(), null, System.currentTimeMillis(), query.request());
+        return QueryRecorder.recordQuery(client.withTokenSupplier(() -> token), submission, isSampled, event -> {
             if (event instanceof QueryEvent.Accepted accepted) {
                 id.set(accepted.id());
             } else if (event instanceof QueryEvent.Row) {
