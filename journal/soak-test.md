@@ -21,19 +21,21 @@ None of these grows without bound.
 - The journal has an absolute bound, since its period is longer than a third of the short run. A smaller journal file
   would have needed a node option that only this test uses.
 - The other resources are compared by their medians in the second and the last third. Running queries and checkpoints
-  move single samples: over three nodes, the heap by 9 MB and the entry logs by 18 MB.
+  move single samples: over three nodes, the heap by 12 MB and the entry logs by 31 MB.
 - Verifying every answer took about 20 s per sample and left three samples in a third. Now two answers per sample are
   verified, and the others must be complete.
 
 ## It fails on a leak
 
 A temporary change kept each query, 64 KiB of direct memory per query and an open file for every fourth, and deleted no
-ledger. The growth of the medians, with G1 on JDK 17 and while every answer was still verified:
+ledger. The growth of the medians, in one run each on JDK 17; the runs with G1 still verified every answer:
 
 | | Live heap | Direct memory | Descriptors | Disk without the journal |
 | --- | --- | --- | --- | --- |
-| Unchanged | 3.7 MB | 0.3 MB | -1 | -12 MB |
-| With the leaks | 16.0 MB | 28.4 MB | 224 | 54.7 MB |
+| G1, unchanged | 3.7 MB | 0.3 MB | -1 | -12 MB |
+| G1, with the leaks | 16.0 MB | 28.4 MB | 224 | 54.7 MB |
+| Shenandoah, unchanged | -0.3 MB | 0.1 MB | 5 | -3.8 MB |
+| Shenandoah, with the leaks | 18.6 MB | 28.9 MB | 229 | 64.5 MB |
 | Tolerance | 12.6 MB | 16.8 MB | 40 | 25.2 MB |
 
 About 400 queries lie between the two medians, so the short run detects a heap leak from about 30 KB per query. The
