@@ -102,8 +102,26 @@ No test had noticed the slowdown. `PoolConcurrencyTest` now does, without compar
 server answers only once 200 requests are open. At e67bb41 it failed five times in five runs, with 4 or 5 requests after 15 s. A first
 version failed there only once in seven: two event loops divided its 50 slow requests, which left each pool below the control's minimum.
 
+### A server at its connection limit
+Three nodes were offered 40 homepages a second over HTTP/1.1. The simulator had CPU to spare, but only 20,000 file descriptors, and
+up to 35,000 connections waited in its accept queues. Each row is one run; other load ran on the remaining cores.
+
+| Version | Coverage | Accepted per second | End: median, p99 ratio |
+| --- | --- | --- | --- |
+| Before | 53% | 8.7 | 7.2, 12.2 |
+| `AcceptQueueMonitor`, postponing the timeouts of all new connections during a backlog | 99.98% | 5.0 | 5.2, 9.0 |
+| Postponing each only until its accept; `busy` for 5 s after a backlog | 100% | 3.1 | 1.61, 2.62 |
+| **`busy` for 1 s after a backlog,** which now lasts until its last connection is accepted | 100% | 4.6 | 1.35, 2.11 |
+
+Unlike `OverloadControl`, it compares new connections with old ones, never a response time with a threshold. It limits no request on an
+accepted connection, and one response to a probe refutes it. At 2 homepages a second, the same cluster ended at 1.02 times the floor.
+
+A test with two event loops then lost 118 documents: one pool closed all its connections, and the other kept the server's whole limit idle. So after a
+backlog, connections are closed after 500 ms of idleness.
+
 ### What remains
-- A starved HTTP/1.1 server still gets ever more connections, and its pods are listed as `timeout`.
+- Admission only switches on and off for a backlog, so the load oscillates around the server's limit and latency exceeds the bounds.
+- A server that lacks CPU time also answers late on old connections, and those documents are listed as `timeout`.
 - A deployment with one provider, or only wildcard hosts, gets the extensions but no `busy`.
 - A provider that has over half of the named origins counts as several.
 - A request that waits inside an HTTP/2 server still uses up its query's time.

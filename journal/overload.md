@@ -41,7 +41,6 @@ Its median is 1 ms, and its tail is the young collection. For a p99 of 50 ms, th
 | ZGC on nodes of two cores, without huge pages, beside other load | 12 ms against 228, but 20 homepages a second against 30 |
 | ZGC on nodes of four cores, three alternations on a quiet machine at over ten times the capacity | 6-8 ms against 54-58, and all latency bounds met, at 3-24% less throughput |
 
-G1 stays the default for now. ZGC has no young generation on JDK 17, and has not run the fault tests, HTTP/1.1 or sixty machines at this target.
-The next step is to select it for nodes on JDK 25 with at least four cores, and to repeat the hub benchmark with it.
+That result led to [a concurrent collector as the default](garbage-collector.md).
 
 A node pinned to some cores counted the load of all cores as its own, up to twice its process's. It now reads only its own cores.

@@ -18,6 +18,9 @@ final class BacklogMonitor {
     private static final long EXCHANGE_REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
     /** A burst does not keep a queue non-empty for this long. */
     private static final long SUSTAINED_BACKLOG_NANOS = SECONDS.toNanos(1);
+
+    /** A pool that has not caught up after this long is limited by its server, for example by slow TLS handshakes. */
+    private static final long MAX_GROWTH_NANOS = SECONDS.toNanos(3);
     /** Extended deadlines let a backlog grow. One that admission ignores must not take the memory that other origins need. */
     private static final int MAX_UNREGULATED_WAITING_COUNT = 10_000;
 
@@ -40,7 +43,7 @@ final class BacklogMonitor {
         namedPools.remove(pool);
     }
 
-    /** Reviews {@code pool} until its queue is empty. */
+    /** Reviews {@code pool} until its queue is empty and its server accepts connections. */
     void monitorPool(OriginPool pool) {
         monitoredPools.add(pool);
     }
@@ -50,7 +53,7 @@ final class BacklogMonitor {
             return;
         }
         lastReviewNanos = nowNanos;
-        monitoredPools.removeIf(pool -> pool.getWaitingCount() == 0);
+        monitoredPools.removeIf(pool -> pool.getWaitingCount() == 0 && !pool.acceptQueue.hadRecentBacklog(nowNanos));
         client.resources.reportBacklog(client, measureBacklog(nowNanos));
         int waitingCount =
                 monitoredPools.stream().mapToInt(OriginPool::getWaitingCount).sum();
@@ -60,6 +63,7 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
                     pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
+            pool.releaseIdleConnections(nowNanos);
             pool.removeIfUnused();
         }
     }
@@ -86,9 +90,9 @@ final class BacklogMonitor {
 
     /** A pool that is merely still growing has none. */
     private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
-        return pool.getWaitingCount() > 0
-                && nowNanos - pool.backlogStartNanos >= SUSTAINED_BACKLOG_NANOS
-                && client.isNearLimit();
+        long minDurationNanos = client.isNearLimit() ? SUSTAINED_BACKLOG_NANOS : MAX_GROWTH_NANOS;
+        return pool.acceptQueue.hadBacklogWithin(SUSTAINED_BACKLOG_NANOS, nowNanos)
+                || (pool.getWaitingCount() > 0 && nowNanos - pool.backlogStartNanos >= minDurationNanos);
     }
 
     private PoolBacklog measureBacklog(long nowNanos) {

@@ -67,6 +67,11 @@ abstract class Connection {
     /** Confirms the arrival of {@code transfer} from evidence that must be polled, if there is any. */
     void updateConfirmation(Transfer transfer) {}
 
+    /** Returns until when the current request may have waited for the server to accept this connection. */
+    long getQueuedUntilNanos() {
+        return 0;
+    }
+
     /** Returns whether confirmations come from the server's process, rather than from its kernel. */
     abstract boolean isConfirmedByProcess();
 

@@ -63,7 +63,9 @@ final class ConnectionOpener {
 
     /** Starts attempts until {@code neededCount} are active, as far as pacing allows. Returns false if it must be retried. */
     boolean openConnections(int neededCount) {
-        int limit = pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount);
+        int acceptLimit = pool.acceptQueue.getAttemptLimit(client.clock.getNanos());
+        int limit =
+                Math.min(acceptLimit, pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount));
         for (int count = Math.min(neededCount, limit) - activeCount; count > 0 && pool.getWaitingCount() > 0; count--) {
             if (client.clock.getNanos() < lastFailureNanos + BACKOFF_NANOS
                     || !client.tryReserveConnection(
@@ -77,7 +79,7 @@ final class ConnectionOpener {
             addActiveCount(1);
             new Attempt(nowNanos).startConnecting();
         }
-        return true;
+        return neededCount <= acceptLimit;
     }
 
     /** Returns for how long attempts have made no progress while the origin has sent nothing, less the tolerated transit time. */

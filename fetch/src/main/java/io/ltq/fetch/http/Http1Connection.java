@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -37,6 +38,10 @@ final class Http1Connection extends Connection {
     private long probeSentNanos;
     private boolean probing;
     private boolean reused;
+
+    /** Null if the server was known to have accepted this connection when the current request was sent. */
+    private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
+
     private boolean keepAlive;
 
     Http1Connection(OriginPool pool, Channel channel) {
@@ -69,6 +74,8 @@ final class Http1Connection extends Connection {
             Exchange.WriteDecision decision = exchange.beginWrite(candidate);
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
+                boolean accepted = pool.origin.secure() || establishedNanos <= pool.newestAnsweredConnectionNanos;
+                acceptQueueEntry = accepted ? null : pool.acceptQueue.recordFirstRequest(candidate.sentNanos);
                 pool.updateConnection(this, false, false);
                 delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
@@ -102,6 +109,13 @@ final class Http1Connection extends Connection {
         if (ageNanos != TcpLiveness.UNACKNOWLEDGED) {
             current.confirmArrival(client.clock.getNanos() - ageNanos);
         }
+    }
+
+    @Override
+    long getQueuedUntilNanos() {
+        return acceptQueueEntry == null
+                ? 0
+                : pool.acceptQueue.getQueuedUntilNanos(acceptQueueEntry, client.clock.getNanos());
     }
 
     @Override
@@ -146,6 +160,9 @@ final class Http1Connection extends Connection {
         Transfer failed = transfer;
         transfer = null;
         if (failed != null) {
+            if (failure == null) {
+                recordAccept();
+            }
             failed.failTransfer(requireNonNullElse(
                     failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
         }
@@ -175,9 +192,21 @@ final class Http1Connection extends Connection {
         pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
         pool.newestAnsweredRequestNanos = Math.max(pool.newestAnsweredRequestNanos, current.sentNanos);
         pool.newestAnsweredConnectionNanos = Math.max(pool.newestAnsweredConnectionNanos, establishedNanos);
+        recordAccept();
+        pool.acceptQueue.recordResponse(current.sentNanos);
+        if (pool.acceptQueue.hadRecentBacklog(nowNanos)) {
+            pool.releaseIdleConnections(nowNanos);
+            client.backlogMonitor.monitorPool(pool);
+        }
         setProbing(false);
         current.confirmArrival(nowNanos);
         current.receiveHead(head);
+    }
+
+    private void recordAccept() {
+        if (acceptQueueEntry != null) {
+            pool.acceptQueue.recordAccept(acceptQueueEntry, client.clock.getNanos());
+        }
     }
 
     private ByteBuf encodeRequest(Exchange exchange) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ final class OriginPool {
     final byte[] http1CommonHead;
     final RoundTrips roundTrips = new RoundTrips();
     final ExchangeQueue queue = new ExchangeQueue();
+    final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
     final ConnectionOpener opener;
 
     /** Since when {@link #queue} has not been empty. */
@@ -130,6 +132,15 @@ final class OriginPool {
         }
         if (hasCapacity || multiplexed) {
             requestDispatch();
+        }
+    }
+
+    /** Closes the idle connections that keep others in the server's accept queue. */
+    void releaseIdleConnections(long nowNanos) {
+        while (!multiplexed
+                && !available.isEmpty()
+                && acceptQueue.tryReleaseConnection(nowNanos - available.getFirst().idleSinceNanos, nowNanos)) {
+            available.getFirst().closeConnection(Failure.INTERRUPTED);
         }
     }
 

@@ -180,6 +180,11 @@ final class Transfer implements Exchange.Handle {
             return false;
         }
         connection.updateConfirmation(this);
+        long queuedNanos = connection.getQueuedUntilNanos() - lastProgressNanos;
+        if (queuedNanos > 0) {
+            lastProgressNanos += queuedNanos;
+            exchange.onPoolDelay(queuedNanos);
+        }
         if (isConfirmed()) {
             long deadlineNanos = Math.max(lastProgressNanos, confirmedNanos - TOLERATED_TRANSIT_NANOS) + timeoutNanos;
             if (nowNanos >= deadlineNanos && connection.verifyRoundTrip(deadlineNanos - TOLERATED_TRANSIT_NANOS)) {

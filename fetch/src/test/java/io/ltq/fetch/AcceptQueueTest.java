@@ -1,0 +1,34 @@
+package io.ltq.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AcceptQueueTest extends LoopbackFixture {
+    @Test
+    void readsEveryDocumentFromServerAtItsConnectionLimit() throws Exception {
+        TestServer server = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        fetchTimeoutMs = 8000;
+        try (PausingRelay relay = new PausingRelay(server.getPort(), 100)) {
+            policy = new FetchPolicy(
+                    List.of(relay.getOrigin() + "/*/"), List.of(relay.getOrigin()), List.of(), List.of(), true);
+            relay.pauseResponses(2000);
+            List<CompletableFuture<FetchResult>> burst =
+                    startQuery(createUrls(400, index -> relay.getOrigin() + "/burst" + index + "/doc"), null);
+            List<CompletableFuture<FetchResult>> results = new ArrayList<>(burst);
+            while (!burst.stream().allMatch(CompletableFuture::isDone)) {
+                results.addAll(startQuery(List.of(relay.getOrigin() + "/later" + results.size() + "/doc"), null));
+                Thread.sleep(20);
+            }
+
+            assertThat(results.stream().map(CompletableFuture::join).filter(FetchResult.Missed.class::isInstance))
+                    .isEmpty();
+        }
+    }
+}

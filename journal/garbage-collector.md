@@ -1,0 +1,31 @@
+# The collector of a node
+
+## Problem
+
+Every query waits for every node, so one node's pause delays all queries. G1 paused for about 150 ms every 15 s, and for up to 1.2 s beside
+[hub queries](expensive-queries.md). That broke the latency bounds, and the 50 ms for [`busy`](overload.md).
+
+[Earlier trials](thread-layout.md#the-collector) had used the generational modes of ZGC and Shenandoah, and assumed that JDK 17's collectors
+without generations would cost more. That was wrong. A node has about 1.5 GiB live in 10 GiB, and its objects live for seconds, so marking everything
+every 18 s takes a tenth of a core.
+
+## Options
+
+In each run, the four nodes of one cluster had different options, so they saw nearly the same load. Each had four cores, and other load ran on the
+rest of the machine. Figures are the process's CPU use in cores, from one interval of 30-50 s; only those of one column compare.
+
+| Collector | JDK 17, 10 GiB | JDK 25, 10 GiB | JDK 17, 2 GiB | Longest pause, ms |
+| --- | --- | --- | --- | --- |
+| G1 | 2.29 | 2.29 | 2.59, 2.50 | 161, 192, 90 |
+| G1 with a pause target of 30 ms | 2.74 | | | 58, and paused for 13% of the time |
+| ZGC, which got no huge pages from this kernel | 2.37 | 2.58 | | 8, 4 |
+| **Shenandoah, one generation** | 2.34 | 2.51 | 2.63, 2.65 | 8, 11, 16 |
+| The same without huge pages | | 2.64 | | 7 |
+
+## Choice
+
+Shenandoah costs no more than ZGC, and keeps compressed references, which the queries' memory accounting assumes. Its drawback is that Oracle's builds
+lack it, so `bin/ltq` tests for it at each start of a node.
+
+It is a trade: G1 serves more at saturation, where the bounds fail anyway. ZGC had not lowered the tail on sixty virtual machines, because it saturated the slowest.
+Shenandoah has not run there.
