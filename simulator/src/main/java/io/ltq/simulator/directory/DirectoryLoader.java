@@ -94,11 +94,13 @@ final class DirectoryLoader {
 
     /** ISO 8859-1 maps bytes to characters one to one, so all other bytes stay as they are. */
     private byte[] replaceBaseIri(byte[] body) {
-        return settings.baseIri() == null
-                ? body
-                : new String(body, StandardCharsets.ISO_8859_1)
-                        .replace(settings.baseIri(), origin + "/")
-                        .getBytes(StandardCharsets.ISO_8859_1);
+        if (settings.baseIri() == null) {
+            return body;
+        }
+        byte[] baseIriBytes = settings.baseIri().getBytes(StandardCharsets.UTF_8);
+        return new String(body, StandardCharsets.ISO_8859_1)
+                .replace(new String(baseIriBytes, StandardCharsets.ISO_8859_1), origin + "/")
+                .getBytes(StandardCharsets.ISO_8859_1);
     }
 
     private Resource addResource(Resource resource) throws IOException {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What the pods received since the simulator started or its records were reset.
  *
  * @param requestsByProtocol keyed by {@code http/1.1} and {@code h2}
- * @param responsesByStatus keyed by status code; 0 stands for the requests that a failing pod did not answer
+ * @param responsesByStatus keyed by status code; 0 stands for the requests that were cancelled or that a failing pod
+ *     did not answer
  * @param maxWindowCount the most requests that one pod received within 1,000 ms
  * @param violationCount the number of requests that were at least the eleventh to their pod within 1,000 ms
  * @param violations the first violations of each event loop

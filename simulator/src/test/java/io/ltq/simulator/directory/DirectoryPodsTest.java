@@ -58,6 +58,15 @@ class DirectoryPodsTest {
     }
 
     @Test
+    void replacesANonAsciiBaseIri() throws IOException {
+        writeFile("vocabulary.ttl", "<> a <http://old.test/café/Vocabulary>.");
+        assertThat(getResponse(loadPods(false, "http://old.test/café/"), "/vocabulary.ttl")
+                        .copyBody())
+                .asString(UTF_8)
+                .isEqualTo("<> a <http://127.0.0.1:11001/Vocabulary>.");
+    }
+
+    @Test
     void assignsEveryPathToAPod() throws IOException {
         DirectoryPods pods = loadPods(false);
         assertThat(List.of("/vocabulary.ttl", "/pods/carol/", "/pods/alice/", "/pods/%61lice/missing", "/pods/bob/%zz"))
@@ -80,8 +89,12 @@ class DirectoryPodsTest {
     }
 
     private DirectoryPods loadPods(boolean stripsExtensions) throws IOException {
+        return loadPods(stripsExtensions, "http://old.test");
+    }
+
+    private DirectoryPods loadPods(boolean stripsExtensions, String baseIri) throws IOException {
         return new DirectoryPods(
-                new DirectorySettings(directory, "/pods/*/", stripsExtensions, "http://old.test", 1),
+                new DirectorySettings(directory, "/pods/*/", stripsExtensions, baseIri, 1),
                 OriginLayout.ofPortRange(false, List.of("127.0.0.1"), 11_000, 1));
     }
 
