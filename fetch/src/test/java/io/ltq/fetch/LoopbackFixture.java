@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ abstract class LoopbackFixture {
     FetchConfig config = FetchConfig.DEFAULT;
     SendAuthority authority = SendAuthority.EXCLUSIVE;
     TimeSource timeSource = TimeSource.SYSTEM;
+    int resolverDelayMs;
     int fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
     volatile FetchPolicy policy = new FetchPolicy(List.of(), List.of(), List.of(), List.of(), true);
 
@@ -108,7 +110,10 @@ abstract class LoopbackFixture {
         if (fetcher == null) {
             fetcher = new PodFetcher(config, () -> policy, authority, group, timeSource, eventLoop -> host -> {
                 resolvedHosts.add(host);
-                return CompletableFuture.completedFuture(List.of(NetUtil.LOCALHOST4));
+                Executor resolverExecutor = resolverDelayMs == 0
+                        ? Runnable::run
+                        : task -> eventLoop.schedule(task, resolverDelayMs, MILLISECONDS);
+                return CompletableFuture.supplyAsync(() -> List.of(NetUtil.LOCALHOST4), resolverExecutor);
             });
         }
         return fetcher;

@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.TestServer.Protocol;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The effect of a wait for a connection on deadlines and on admission. */
@@ -41,6 +45,36 @@ class PoolDelayTest extends LoopbackFixture {
         await().until(() -> !getFetcher().hasWidespreadBacklog() && getFetcher().getOpenDocumentCount() == 0);
     }
 
+    /** Each request waits for a connection of its own, so the queue is never empty although no wait is long. */
+    @Test
+    void reportsNoBacklogForHealthyServersWithoutKeepAlive() throws InterruptedException {
+        resolverDelayMs = 200;
+        List<String> origins = startServersWithoutKeepAlive();
+        List<CompletableFuture<FetchResult>> results = new ArrayList<>();
+
+        for (int podIndex = 0; podIndex < 200; podIndex++) {
+            String path = "/" + podIndex + "/doc";
+            results.addAll(
+                    startQuery(origins.stream().map(origin -> origin + path).toList(), null));
+            Thread.sleep(20);
+            assertThat(getFetcher().hasWidespreadBacklog())
+                    .as("backlog at pod %d", podIndex)
+                    .isFalse();
+        }
+
+        assertThat(results).map(CompletableFuture::join).hasOnlyElementsOfType(FetchResult.Fetched.class);
+    }
+
+    @Test
+    void reportsBacklogWhenConnectionsOpenTooSlowly() {
+        resolverDelayMs = 1000;
+        for (String origin : startServersWithoutKeepAlive()) {
+            startQuery(createUrls(DOCUMENT_COUNT, index -> origin + "/" + index + "/doc"), null);
+        }
+
+        await().atMost(30, SECONDS).until(() -> getFetcher().hasWidespreadBacklog());
+    }
+
     @Test
     void extendsNoDeadlineForHangingOriginAndDropsItsAbandonedRequests() {
         setLimits(10_000, 8);
@@ -54,6 +88,18 @@ class PoolDelayTest extends LoopbackFixture {
         sessions.get(1).close();
         await().until(() -> getFetcher().getOpenDocumentCount() == 9);
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
+    }
+
+    /** Returns the origins of two servers. */
+    private List<String> startServersWithoutKeepAlive() {
+        List<String> origins = Stream.generate(
+                        () -> startServer(Protocol.HTTP_1, call -> call.sendTurtle("connection", "close")))
+                .limit(2)
+                .map(server -> "http://pod.test:" + server.getPort())
+                .toList();
+        policy = new FetchPolicy(
+                origins.stream().map(origin -> origin + "/*/").toList(), origins, List.of(), List.of(), true);
+        return origins;
     }
 
     private TestServer startSlowServer() {

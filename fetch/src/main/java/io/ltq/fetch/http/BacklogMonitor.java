@@ -75,7 +75,9 @@ final class BacklogMonitor {
             return;
         }
         pool.lastReviewNanos = nowNanos;
+        pool.longestWaitNanos = 0;
         pool.queue.retainExchanges(exchange -> {
+            pool.longestWaitNanos = Math.max(pool.longestWaitNanos, exchange.getWaitNanos());
             if (excused) {
                 exchange.onPoolDelay(intervalNanos);
             }
@@ -90,9 +92,13 @@ final class BacklogMonitor {
 
     /** A pool that is merely still growing has none. */
     private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
-        long minDurationNanos = client.isNearLimit() ? SUSTAINED_BACKLOG_NANOS : MAX_GROWTH_NANOS;
+        long durationNanos = pool.getWaitingCount() == 0 ? 0 : nowNanos - pool.backlogStartNanos;
+        // Without keep-alive, even the queue for a healthy server is never empty, but each wait is short.
+        boolean isLimitedByServer =
+                durationNanos >= MAX_GROWTH_NANOS && pool.longestWaitNanos >= SUSTAINED_BACKLOG_NANOS;
         return pool.acceptQueue.hadBacklogWithin(SUSTAINED_BACKLOG_NANOS, nowNanos)
-                || (pool.getWaitingCount() > 0 && nowNanos - pool.backlogStartNanos >= minDurationNanos);
+                || isLimitedByServer
+                || (durationNanos >= SUSTAINED_BACKLOG_NANOS && client.isNearLimit());
     }
 
     private PoolBacklog measureBacklog(long nowNanos) {

@@ -47,6 +47,9 @@ public interface Exchange {
     /** An urgent request does not wait for the next batch, and a background request is the last to get a connection. */
     FetchPriority getPriority();
 
+    /** Returns for how long this exchange, which is not yet written, has waited for a connection. */
+    long getWaitNanos();
+
     /**
      * Is called periodically while the exchange waits for a connection, and returns false if the exchange has ended.
      *

@@ -39,6 +39,8 @@ final class OriginPool {
     long newestAnsweredRequestNanos = -1;
     /** When {@link BacklogMonitor} last visited the exchanges. */
     long lastReviewNanos;
+    /** The longest wait of an exchange at that visit. */
+    long longestWaitNanos;
 
     /** The last is used first, so that surplus connections stay idle and expire. */
     private final ConnectionList available = new ConnectionList();

@@ -80,13 +80,17 @@ final class PodExchange implements Exchange {
         return request.requiresNewConnection;
     }
 
+    @Override
+    public long getWaitNanos() {
+        return scheduler.clock.getNanos() - startNanos;
+    }
+
     /** A process without authority may itself be cut off from the network, so its requests start again later. */
     @Override
     public boolean reviewWait(long silenceNanos) {
         boolean authorized = isAuthorized();
-        long waitNanos = scheduler.clock.getNanos() - startNanos;
         if (authorized) {
-            scheduler.stragglers.applyConnectTimeouts(request, Math.min(silenceNanos, waitNanos));
+            scheduler.stragglers.applyConnectTimeouts(request, Math.min(silenceNanos, getWaitNanos()));
         }
         if (!authorized || !request.isNeeded()) {
             withdrawExchange();
