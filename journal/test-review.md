@@ -70,3 +70,19 @@ The method was the same.
 
 `EvaluatorPropertyTest` was also run for over 24,000 other seeds, with a generator that made 30% of the group elements closures and 10% equality
 filters. It found no difference from ARQ.
+
+## The tests that changed after 4f22e27
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `HotPodTest` | Its rounds must reach their rate without `busy`, which is new. But the verifier saw only every tenth query | The two original, fully verified loads are restored before the rounds. Unsampled queries are checked for leaks and their lifecycle. Only `busy` or a missed rate repeats a round; a broken promise fails at once |
+| `BatchingTest` | Fewer than 25 records, not 20; a row waits at most 55 ms, not 70 | Follows the [shorter interval](row-latency.md), which raised the count from 13 to 21. Halving it again gives 28, and fails |
+| `SimulatedPods` | After a change of policy, a resubmitted waiter is recorded instead of sent | As strict: the older tests change the policy only while nothing waits |
+| `IsolationTest`, `LimitTest`, `ClockJumpTest`, `PromiseAssertions` | An empty list of violations or accepted queries fails | As strict or stricter |
+| `QueryVerifierTest`, `ComplexityTest`, `ResultWriterTest` | New cases; the old ones keep their bounds | Stricter |
+| `NodeFailureTest` | One test is renamed | The same body |
+
+The new `AcceptQueueTest` passed ten of ten runs on two cores. Without its commit's change to the fetcher, it failed three of three with `timeout`.
+
+`EvaluatorPropertyTest` ran for 20,000 other seeds, with over a quarter of the group elements `EXISTS` and a fifth of the conditions `IN` or `NOT IN`.
+It found no difference from ARQ.

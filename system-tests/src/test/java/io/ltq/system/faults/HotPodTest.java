@@ -6,6 +6,7 @@ import io.ltq.api.Completeness;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.QueryRecord;
+import io.ltq.bench.verify.QueryVerifier;
 import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
@@ -55,6 +56,9 @@ class HotPodTest {
                 ? FaultRun.WORLD
                 : WorldSettings.of(Variant.HEALTHY, Variant.LIVE_EDITS, Variant.UNCACHED_CELEBRITY);
         try (Deployment deployment = Deployment.start(directory, 3, world)) {
+            // Unlike the rounds below, these verify the manifest and the replay of every query.
+            PromiseAssertions.assertComplete(runVerifiedQueries(deployment, 120, 1_000));
+            PromiseAssertions.assertComplete(runVerifiedQueries(deployment, 1_000, 3_000));
             // The round at 400 only warms up the JVMs.
             for (int rate : List.of(120, 400, 1_000)) {
                 Conditions.waitUntil(
@@ -68,8 +72,7 @@ class HotPodTest {
     void shedsTheDemandThatAPrivateCelebrityCannotServe() throws Exception {
         try (Deployment deployment =
                 Deployment.start(directory, 3, WorldSettings.of(Variant.HEALTHY, Variant.PRIVATE_CELEBRITY))) {
-            List<QueryRecord> records = PromiseAssertions.assertPromisesKept(
-                    deployment, offerCelebrityQueries(deployment, 30, 600, /* sampleInterval= */ 1));
+            List<QueryRecord> records = runVerifiedQueries(deployment, 30, 600);
 
             Map<Reason, Integer> reasonCounts = new EnumMap<>(Reason.class);
             records.forEach(record -> PromiseAssertions.getEnd(record)
@@ -105,6 +108,12 @@ class HotPodTest {
                 deployment, OFFERED_RATE_FACTOR * minRate, ROUND_SECONDS * minRate, SAMPLE_INTERVAL);
         List<QueryRecord> accepted = PromiseAssertions.requireAcceptedQueries(records);
         accepted.forEach(HotPodTest::assertCelebrityRead);
+        QueryVerifier verifier = new QueryVerifier(deployment.simulator().getContent());
+        assertThat(accepted.stream()
+                        .filter(record -> record.manifest() == null)
+                        .flatMap(record -> verifier.verifyQuery(record).stream()))
+                .as("the violations of the unsampled queries")
+                .isEmpty();
         PromiseAssertions.assertPromisesKept(
                 deployment,
                 accepted.stream().filter(record -> record.manifest() != null).toList());
@@ -131,6 +140,12 @@ class HotPodTest {
     private static boolean endedBeforeDeadline(QueryRecord record) {
         return record.findMillis(QueryEvent.End.class::isInstance).orElseThrow()
                 < record.submission().request().timeoutMs();
+    }
+
+    private static List<QueryRecord> runVerifiedQueries(Deployment deployment, double rate, int queryCount)
+            throws Exception {
+        return PromiseAssertions.assertPromisesKept(
+                deployment, offerCelebrityQueries(deployment, rate, queryCount, /* sampleInterval= */ 1));
     }
 
     private static List<QueryRecord> offerCelebrityQueries(
