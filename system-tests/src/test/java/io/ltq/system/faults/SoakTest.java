@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class SoakTest {
     private static final Duration DURATION = Duration.ofSeconds(Integer.getInteger("ltq.soak.seconds", 150));
-    private static final int NODE_COUNT = 3;
+    private static final int CLUSTER_SIZE = 3;
     private static final int QUERIES_PER_SECOND = 8;
     private static final int MIN_QUERIES_PER_SAMPLE = 16;
     private static final int VERIFIED_QUERIES_PER_SAMPLE = 2;
@@ -52,13 +52,13 @@ class SoakTest {
             NodeResource.DATA_BYTES, 24 * MIB);
 
     /** A journal file grows to 32 MiB and 4 MiB of preallocation, and is deleted at a checkpoint in its successor. */
-    private static final long MAX_JOURNAL_BYTES = NODE_COUNT * 2 * 36 * MIB;
+    private static final long MAX_JOURNAL_BYTES = CLUSTER_SIZE * 2 * 36 * MIB;
 
     @Test
     @Timeout(value = 2, unit = TimeUnit.HOURS)
     void keepsMemoryDescriptorsAndDiskFlat(@TempDir Path directory) throws Exception {
         try (Deployment deployment =
-                Deployment.start(directory, NODE_COUNT, FaultRun.WORLD, "--retention=10s", "--cache-size-mib=4")) {
+                Deployment.start(directory, CLUSTER_SIZE, FaultRun.WORLD, "--retention=10s", "--cache-size-mib=4")) {
             restartWithMemoryTracking(deployment.cluster());
             try (OpenLoopLoad load =
                     new OpenLoopLoad(deployment, QUERIES_PER_SECOND, random -> sampleQuery(deployment, random))) {
