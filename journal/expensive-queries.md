@@ -9,7 +9,7 @@ Every timing here is one run on a machine whose cores other processes also used.
 
 ## Hub queries
 
-`benchmarks/hubs/run` offers 5 homepages a second to three nodes of two cores, and adds fifty hub queries with the default budget, which
+An earlier `benchmarks/hubs/run` offered 5 homepages a second to three nodes of two cores, and added fifty hub queries with the default budget, which
 retry after `busy`. These runs had G1, a target delay of 20 ms, and 35 s of about 170 homepages, so a p99 is nearly a maximum.
 
 | Version | Hub template | `busy` | First result, p99 | 90% of rows, median / p99 | Hub queries end: first, last |
@@ -33,9 +33,9 @@ The nodes' metrics and a model showed these causes. The remedies for 1-4 were no
    limit sank to 17,000 documents a second, and later jumped to 82,000. Both now count them at discovery.
 4. **One query could clear its template.** A hub query whose seed timed out looked small. A query that read nothing no longer lowers an estimate.
 5. **Pod permits.** A background request is promoted when its query is 2.5 s old, so hub queries used the reserve. See below.
-6. **Collection pauses, which remain.** G1's pauses grew from about 200 ms to between 300 and 1,200 ms. The likely reason is that a hub query
+6. **Collection pauses.** G1's pauses grew from about 200 ms to between 300 and 1,200 ms. The likely reason is that a hub query
    holds two objects for each of 300,000 URLs. One such pause breaks the bound on the first result. Keeping unrequested URLs in arrays
-   would address that, but changes the hot path of every query.
+   would address that, but changes the hot path of every query. [A concurrent collector](garbage-collector.md) removed the pauses instead.
 
 For the permits, a temporary change to `WorkloadModel` started one query a second that read 4,500 of the hub's posts with their reactions, beside
 5 homepages a second on 100,000 pods. CPU is free there, and the clock is simulated. Ratios are p99 over 365 homepages, with one seed.
@@ -47,6 +47,9 @@ For the permits, a temporary change to `WorkloadModel` started one query a secon
 | Promoted 2.5 s after each request | 1.03 | 1.47 | 1.39 |
 
 `FetchPriority.BULK` is the last row, except that it stops yielding at half the timeout, so that yielding costs no document.
+
+The benchmark first started each burst ten seconds after an idle gap, in which the caches had partly expired. Such a gap alone gave 1.46-1.63 for the rows
+under overload, so each burst now follows a full warm-up. [docs/performance.md](../docs/performance.md#hub-queries) has the figures for both methods.
 
 **Strict priority instead of a rate** was rejected on paper. Most of a document's cost arises at its owner once the response arrives,
 where it shares a socket with the others. Only the rate of requests controls that. The first runs left a further 20% of the limit unused; that was

@@ -27,5 +27,10 @@ rest of the machine. Figures are the process's CPU use in cores, from one interv
 Shenandoah costs no more than ZGC, and keeps compressed references, which the queries' memory accounting assumes. Its drawback is that Oracle's builds
 lack it, so `bin/ltq` tests for it at each start of a node.
 
-It is a trade: G1 serves more at saturation, where the bounds fail anyway. ZGC had not lowered the tail on sixty virtual machines, because it saturated the slowest.
+The side-by-side figures understated the cost. On a quiet machine at twice the rate per node, G1 served 65-72 homepages a second and Shenandoah 54-58, and
+G1 met the latency bounds too, once [rows waited less for the log](row-latency.md). But its `busy` took 80-94 ms, and beside fifty hub queries the first result
+took 2.3-5.0 times its floor at p99, against 1.4-1.6. A few users must not be able to do that to everyone, so Shenandoah is the default, and
+`LTQ_JAVA_OPTS=-XX:+UseG1GC` the switch. [docs/performance.md](../docs/performance.md#overload) has the runs.
+
+ZGC had not lowered the tail on sixty virtual machines, because it saturated the slowest.
 Shenandoah has not run there.

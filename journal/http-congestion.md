@@ -112,6 +112,7 @@ up to 35,000 connections waited in its accept queues. Each row is one run; other
 | `AcceptQueueMonitor`, postponing the timeouts of all new connections during a backlog | 99.98% | 5.0 | 5.2, 9.0 |
 | Postponing each only until its accept; `busy` for 5 s after a backlog | 100% | 3.1 | 1.61, 2.62 |
 | **`busy` for 1 s after a backlog,** which now lasts until its last connection is accepted | 100% | 4.6 | 1.35, 2.11 |
+| As built (3475b26), on a quiet machine | 100% | 5.1 | 1.34, 2.16 |
 
 Unlike `OverloadControl`, it compares new connections with old ones, never a response time with a threshold. It limits no request on an
 accepted connection, and one response to a probe refutes it. At 2 homepages a second, the same cluster ended at 1.02 times the floor.

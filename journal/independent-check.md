@@ -111,3 +111,11 @@ Requests that were open at a cancel use the budget too. It now requires that bot
 | cf3c700 | Comunica detects the endpoint itself | Stricter |
 | 9f14bcb | The one hub query that expands holds over half the total memory, instead of over 1 MB | Weaker: two that expand pass if their sizes differ enough |
 | 1d0c6e9 | A lost executor's query expires with its log, not at the retention period | Weaker, as the documented behavior is: the test now deletes the log itself |
+
+## At 4d444be
+
+With new seeds, 14,899 accepted queries, 466 of them resumed, broke no promise. The rollback scenario failed for another reason: it ran the newer
+`command` of `cluster.json` in an older checkout, which lacks `bin/node.options`. Without that argument, a rollback to 4f22e27 and the upgrade passed.
+
+On separate machines, one of 535 queries in a healthy world ended partial, by one document. It arrived 3 s after a node that had been removed for packet delay
+rejoined. Its follow lists took 3 s, and its deadline was extended by only 1.1 s. Where they waited was not found.

@@ -26,3 +26,6 @@ intervals for peers and for responses gave 1.04 at 45 µs.
 
 With one interval, the log no longer needs [two classes of records](query-log-group-commit.md#urgent-and-deferred-records). They had saved a third of its
 wake-ups, but no measurable CPU time. Wake-ups cost more on the sixty virtual machines, where this change has not run.
+
+On a quiet machine, five overloaded nodes with G1 had a median of 1,363-1,399 ms before and 1,323-1,353 ms after, and a p99 ratio of 1.48-1.53 and
+1.46-1.49. Those are three runs each, but on two hosts and at different offered rates. So the gain there is smaller.
