@@ -121,7 +121,7 @@ A test with two event loops then lost 118 documents: one pool closed all its con
 backlog, connections are closed after 500 ms of idleness.
 
 These runs also counted any pool whose queue had not been empty for 3 s as backlogged. That caused `busy` for two healthy servers without
-keep-alive, at 50 requests a second each and 200 ms per connection. Some request must now also have waited for 1 s. The runs were not repeated with that condition.
+keep-alive, at 50 requests a second each and 200 ms per connection. Some request must now also have waited for 1 s. Only the table's last row has both changes.
 
 ### What remains
 - Admission only switches on and off for a backlog, so the load oscillates around the server's limit and latency exceeds the bounds.
