@@ -6,7 +6,6 @@ import io.ltq.cluster.log.ledger.LogLocation;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
-import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +97,7 @@ final class ClaimStore {
     }
 
     private Optional<Claim> readClaim(QueryId id) {
-        return store.readNode(getPath(id)).map(node -> MetadataJson.decodeValue(node.data(), Claim.class));
+        return store.readNode(getPath(id)).map(node -> Json.decodeValue(node.data(), Claim.class));
     }
 
     private static String getIndexPath(long firstLedgerId) {

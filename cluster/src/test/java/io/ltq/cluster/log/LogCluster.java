@@ -3,6 +3,7 @@ package io.ltq.cluster.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.LoopbackPorts;
@@ -13,7 +14,6 @@ import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.DiskSpace;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
-import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.engine.spi.TimeSource;
 import java.io.IOException;
@@ -128,7 +128,7 @@ final class LogCluster implements AutoCloseable {
     }
 
     private long readClusterMillis() {
-        return MetadataJson.decodeValue(readClusterClock().data(), Long.class);
+        return Json.decodeValue(readClusterClock().data(), Long.class);
     }
 
     private MetadataStore.Node readClusterClock() {

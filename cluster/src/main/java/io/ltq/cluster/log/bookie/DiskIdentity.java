@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.ltq.api.Json;
-import io.ltq.cluster.log.metadata.MetadataJson;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -60,7 +59,7 @@ final class DiskIdentity {
         markerFile = config.directory().resolve(MARKER_FILE);
         store.createNode(nodePath, Json.encodeValue(new Disk(0, -1, 0)), CreateMode.PERSISTENT);
         MetadataStore.Node node = store.readNode(nodePath).orElseThrow();
-        Disk recorded = MetadataJson.decodeValue(node.data(), Disk.class);
+        Disk recorded = Json.decodeValue(node.data(), Disk.class);
         disk = isCurrent(recorded) ? recorded : replaceDisk(recorded);
         if (!store.updateNode(nodePath, Json.encodeValue(disk), node.version())) {
             throw new IOException("Another process is starting with the node id " + config.nodeId());
@@ -71,8 +70,8 @@ final class DiskIdentity {
     static Set<BookieId> listCurrentDisks(MetadataStore store) {
         return store.listChildren(ROOT).stream()
                 .flatMap(name -> store.readNode(ROOT + "/" + name).stream())
-                .map(node -> BookieId.parse(
-                        MetadataJson.decodeValue(node.data(), Disk.class).formatId()))
+                .map(node ->
+                        BookieId.parse(Json.decodeValue(node.data(), Disk.class).formatId()))
                 .collect(Collectors.toSet());
     }
 
@@ -99,7 +98,7 @@ final class DiskIdentity {
             if (node.isEmpty()) {
                 throw new IOException("ZooKeeper no longer has a record of " + getDiskId());
             }
-            if (MetadataJson.decodeValue(node.get().data(), Disk.class).id() != disk.id()) {
+            if (Json.decodeValue(node.get().data(), Disk.class).id() != disk.id()) {
                 return false;
             }
             nodeVersion = node.get().version();

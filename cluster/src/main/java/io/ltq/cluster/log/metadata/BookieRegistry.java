@@ -33,7 +33,7 @@ public final class BookieRegistry implements Closeable {
         sessionIds = cache.stream()
                 .filter(node -> node.getStat().getEphemeralOwner() != 0)
                 .collect(Collectors.toUnmodifiableMap(
-                        node -> MetadataJson.decodeValue(node.getData(), Registration.class),
+                        node -> Json.decodeValue(node.getData(), Registration.class),
                         node -> node.getStat().getEphemeralOwner()));
         listeners.forEach(Runnable::run);
     }

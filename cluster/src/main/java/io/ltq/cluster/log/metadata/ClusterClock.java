@@ -81,7 +81,7 @@ public final class ClusterClock {
             store.createNode(PATH, Json.encodeValue(0), CreateMode.PERSISTENT);
             return readCount();
         }
-        long clusterMillis = MetadataJson.decodeValue(node.get().data(), Long.class);
+        long clusterMillis = Json.decodeValue(node.get().data(), Long.class);
         return new Observation(clusterMillis, node.get().version(), startMillis, getLocalMillis());
     }
 

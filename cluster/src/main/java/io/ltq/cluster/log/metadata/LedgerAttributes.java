@@ -28,7 +28,7 @@ public final class LedgerAttributes {
     /** Returns a time on the {@link ClusterClock} by which the ledger was in its present state, if one is recorded. */
     public static OptionalLong findStateTimestamp(LedgerMetadata ledger) {
         byte[] value = ledger.getCustomMetadata().get(getTimestampKey(ledger));
-        return value == null ? OptionalLong.empty() : OptionalLong.of(MetadataJson.decodeValue(value, Long.class));
+        return value == null ? OptionalLong.empty() : OptionalLong.of(Json.decodeValue(value, Long.class));
     }
 
     public static LedgerMetadata withStateTimestamp(LedgerMetadata ledger, long timestampMillis) {

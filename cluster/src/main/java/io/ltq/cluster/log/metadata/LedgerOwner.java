@@ -20,8 +20,7 @@ public record LedgerOwner(String nodeId, long incarnation, byte[] idKey) {
     }
 
     public static LedgerOwner of(LedgerMetadata ledger) {
-        return MetadataJson.decodeValue(
-                requireNonNull(ledger.getCustomMetadata().get(METADATA_KEY)), LedgerOwner.class);
+        return Json.decodeValue(requireNonNull(ledger.getCustomMetadata().get(METADATA_KEY)), LedgerOwner.class);
     }
 
     public Map<String, byte[]> toCustomMetadata() {
