@@ -126,7 +126,7 @@ final class Http1Connection extends Connection {
     /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */
     @Override
     boolean hasServerReadUntil(long timeNanos) {
-        return pool.newestAnsweredRequestNanos >= timeNanos
+        return pool.acceptQueue.getLatestAnsweredSentNanos() >= timeNanos
                 && (reused || pool.origin.secure() || pool.newestAnsweredConnectionNanos >= timeNanos);
     }
 
@@ -190,7 +190,6 @@ final class Http1Connection extends Connection {
     private void receiveHead(Transfer current, ResponseHead head) {
         long nowNanos = client.clock.updateTime();
         pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
-        pool.newestAnsweredRequestNanos = Math.max(pool.newestAnsweredRequestNanos, current.sentNanos);
         pool.newestAnsweredConnectionNanos = Math.max(pool.newestAnsweredConnectionNanos, establishedNanos);
         recordAccept();
         pool.acceptQueue.recordResponse(current.sentNanos);

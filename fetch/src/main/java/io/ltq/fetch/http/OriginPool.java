@@ -35,8 +35,7 @@ final class OriginPool {
     long backlogStartNanos;
     /** When the newest HTTP/1.1 connection that has had a response was established. */
     long newestAnsweredConnectionNanos = -1;
-    /** When the newest HTTP/1.1 request that has had a response was sent. */
-    long newestAnsweredRequestNanos = -1;
+
     /** When {@link BacklogMonitor} last visited the exchanges. */
     long lastReviewNanos;
     /** The longest wait of an exchange at that visit. */

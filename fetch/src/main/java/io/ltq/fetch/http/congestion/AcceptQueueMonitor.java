@@ -47,7 +47,7 @@ public final class AcceptQueueMonitor {
     /** Those whose connections are not known to be accepted, oldest first. */
     private final List<Entry> entries = new ArrayList<>();
 
-    private long latestAnsweredSentNanos;
+    private long latestAnsweredSentNanos = -1;
     private long lastBacklogNanos = -EVIDENCE_LIFETIME_NANOS;
     private long nextProbeNanos;
     private int releasedCount;
@@ -76,6 +76,11 @@ public final class AcceptQueueMonitor {
     /** Records a response, on any connection, to a request from {@code sentNanos}. */
     public void recordResponse(long sentNanos) {
         latestAnsweredSentNanos = Math.max(latestAnsweredSentNanos, sentNanos);
+    }
+
+    /** Returns when the newest request that has had a response was sent, or -1. */
+    public long getLatestAnsweredSentNanos() {
+        return latestAnsweredSentNanos;
     }
 
     /** Returns until when {@code entry} may have waited in a backlog. */
