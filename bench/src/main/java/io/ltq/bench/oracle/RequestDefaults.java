@@ -10,13 +10,24 @@ import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.vocabulary.RDF;
 
-/** Applies the defaults of docs/reachability.md to {@code request}, whose parsed text is {@code query}. */
-public record RequestDefaults(QueryRequest request, Query query) {
+/** Applies the defaults of docs/reachability.md to a request. */
+public final class RequestDefaults {
+    private final QueryRequest request;
+    private final Query query;
+    private final QueryPatterns patterns;
+
+    /** {@code query} is the parsed text of {@code request}. */
+    public RequestDefaults(QueryRequest request, Query query) {
+        this.request = request;
+        this.query = query;
+        this.patterns = new QueryPatterns(query);
+    }
+
     public Set<String> resolveSeeds() {
         if (request.seeds() != null) {
             return Set.copyOf(request.seeds());
         }
-        return Stream.concat(streamSeedCandidates(new QueryPatterns(query)), query.getResultURIs().stream())
+        return Stream.concat(streamSeedCandidates(), query.getResultURIs().stream())
                 .filter(term -> ReachabilityClosure.getDocumentUrl(term) != null)
                 .map(Node::getURI)
                 .collect(Collectors.toSet());
@@ -27,10 +38,8 @@ public record RequestDefaults(QueryRequest request, Query query) {
         if (requested != null && requested.rule() != null) {
             return requested;
         }
-        QueryPatterns patterns = new QueryPatterns(query);
         boolean containsSeed = Stream.concat(
-                        streamSeedCandidates(patterns),
-                        patterns.getPatterns().stream().map(TriplePath::getObject))
+                        streamSeedCandidates(), patterns.getPatterns().stream().map(TriplePath::getObject))
                 .filter(Node::isURI)
                 .map(Node::getURI)
                 .anyMatch(resolveSeeds()::contains);
@@ -41,7 +50,7 @@ public record RequestDefaults(QueryRequest request, Query query) {
     }
 
     /** Returns the terms in VALUES, the subjects, and the objects except those of {@code rdf:type}. */
-    private static Stream<Node> streamSeedCandidates(QueryPatterns patterns) {
+    private Stream<Node> streamSeedCandidates() {
         return Stream.concat(
                 patterns.getValuesTerms().stream(),
                 patterns.getPatterns().stream()
