@@ -24,7 +24,8 @@ public final class DirectoryPods implements PodContent {
     /** Document numbers besides the indexes of {@link #resources}. */
     private static final int STORAGE_DESCRIPTION = -2;
 
-    private static final int ABSENT = -1;
+    /** The number of an unknown path in a pod, and of {@link #NO_DOCUMENT}. */
+    private static final int ABSENT = (int) NO_DOCUMENT;
 
     private final DirectorySettings settings;
     private final OriginLayout layout;
@@ -100,9 +101,8 @@ public final class DirectoryPods implements PodContent {
     @Override
     public long resolvePath(CharSequence path) {
         String decodedPath = decodePath(path.toString());
-        return PodContent.createKey(
-                podsByRootPath.getOrDefault(getRootPath(decodedPath), 0),
-                numbersByPath.getOrDefault(decodedPath, ABSENT));
+        Integer pod = podsByRootPath.get(getRootPath(decodedPath));
+        return pod == null ? NO_DOCUMENT : PodContent.createKey(pod, numbersByPath.getOrDefault(decodedPath, ABSENT));
     }
 
     @Override

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.ltq.simulator.content.OriginLayout;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.Response;
+import io.ltq.simulator.record.RequestRecorder;
+import io.ltq.simulator.record.StallDetector;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,14 +71,29 @@ class DirectoryPodsTest {
     }
 
     @Test
-    void assignsEveryPathToAPod() throws IOException {
+    void assignsPathsToTheirPods() throws IOException {
         DirectoryPods pods = loadPods(false);
-        assertThat(List.of("/vocabulary.ttl", "/pods/carol/", "/pods/alice/", "/pods/%61lice/missing", "/pods/bob/%zz"))
+        assertThat(List.of(
+                        "/vocabulary.ttl", "/pods/missing", "/pods/alice/", "/pods/%61lice/missing", "/pods/bob/%zz"))
                 .map(path -> PodContent.getPod(pods.resolvePath(path)))
                 .containsExactly(0, 0, 1, 1, 2);
         assertThat(List.of("/pods/alice/.hidden", "/pods/alice/link.ttl", "/pods/../vocabulary.ttl"))
                 .map(path -> getResponse(pods, path).getStatus())
                 .containsOnly(404);
+    }
+
+    @Test
+    void countsRequestsForNonexistentPodsAgainstNoPod() throws IOException {
+        DirectoryPods pods = loadPods(false);
+        RequestRecorder recorder = new RequestRecorder(List.of(), new StallDetector(5_000, 0));
+        SocketAddress sender = InetSocketAddress.createUnresolved("node.test", 1);
+        for (int index = 0; index < 11; index++) {
+            String path = "/pods/nonexistent" + index + "/card";
+            assertThat(getResponse(pods, path).getStatus()).isEqualTo(404);
+            recorder.recordArrival(pods.resolvePath(path), PodContent.ANONYMOUS, sender, false, 1_000_000 + index);
+        }
+
+        assertThat(recorder.createReport().violationCount()).isZero();
     }
 
     @Test
