@@ -29,7 +29,22 @@ would refuse nearly every homepage, since some pod always fails, and status 206 
 ## Formulas in CSV
 
 The SPARQL CSV format cannot mark a value as text, so a value is either exact or safe in a spreadsheet. CSV already loses datatypes and
-languages, and programs have three exact formats, so it is safe. TSV stays exact: it has terms in Turtle syntax and is meant for programs.
+languages, and programs have three exact formats, so it is safe.
+
+## Formulas in TSV
+
+TSV was first left alone as a format for programs. That was wrong: a spreadsheet takes the quotes of `"=1+1"` for those of the field.
+Unlike CSV, TSV has terms in Turtle syntax, which can write one literal in several ways. The columns for RDF4J and rdflib are from
+their source; no spreadsheet was run.
+
+| Form | RDF4J | rdflib |
+| --- | --- | --- |
+| `"'=1+1"`, as in CSV | another value | another value |
+| `'=1+1'`, which the specification allows | another value, with the quotes, and no error | exact |
+| `"\u003D1+1"` (chosen), which Jena reads exactly in `ResultWriterTest` | exact | a syntax error |
+
+An error is better than a wrong value. The check applies to the whole field, since `"-5"^^<urn:type>` is no number to a spreadsheet,
+and Jena writes the ill-formed double `-e1` without quotes. `""@en` has no character to escape, but a language tag cannot call a function.
 
 ## Text from pods in results and logs
 

@@ -154,6 +154,12 @@ class EmbeddedQueryCommandTest {
     }
 
     @Test
+    void escapesFormulasInTsv() {
+        assertThat(runQuery(formatSelectQuery(":cell"), "--format=tsv").output().lines())
+                .containsExactlyInAnyOrder("?value", "\"\\u003D1+1\"", "\"\\u0020@SUM(A1)\"", "\"\\u002D1+1\"", "-5");
+    }
+
+    @Test
     void namesOptionThatAllowsBlockedOrigin() {
         CommandResult result = CommandResult.runCommand(
                 List.of("query", "ASK { <" + origin + "/alice/card#me> ?p ?o }", "--allowed-origins-only"));

@@ -121,14 +121,16 @@ class SparqlProtocolTest {
     }
 
     @Test
-    void escapesFormulasOnlyInCsv() {
+    void escapesFormulasInCsvAndTsv() {
         String path = formatPath("SELECT ?cell { VALUES ?cell { '=1+1' '@SUM(A1)' -5 'a=b' } }") + "&seed="
                 + FakePods.ORIGIN + "1";
 
         assertThat(CLIENT.get(path, "Accept", "text/csv").body().lines())
                 .containsExactlyInAnyOrder("cell", "'=1+1", "'@SUM(A1)", "-5", "a=b");
-        assertThat(CLIENT.get(path, "Accept", "text/tab-separated-values").body())
-                .contains("\"=1+1\"");
+        assertThat(CLIENT.get(path, "Accept", "text/tab-separated-values")
+                        .body()
+                        .lines())
+                .containsExactlyInAnyOrder("?cell", "\"\\u003D1+1\"", "\"\\u0040SUM(A1)\"", "-5", "\"a=b\"");
     }
 
     @Test

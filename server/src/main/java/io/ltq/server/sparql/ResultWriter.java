@@ -59,6 +59,10 @@ public final class ResultWriter {
             JsonTableWriter.writeTable(variables, rows.iterator(), output);
             return;
         }
+        if (language.equals(ResultSetLang.RS_TSV)) {
+            TsvTableWriter.writeTable(variables, rows.iterator(), output);
+            return;
+        }
         Stream<Binding> bindings = (language.equals(ResultSetLang.RS_XML)
                         ? rows.map(ResultWriter::escapeXmlDatatypes)
                         : rows)

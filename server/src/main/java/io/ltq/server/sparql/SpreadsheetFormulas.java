@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Keeps text from pods from being evaluated when a spreadsheet opens a CSV result. */
+/** Keeps text from pods from being evaluated when a spreadsheet opens a CSV or TSV result. */
 public final class SpreadsheetFormulas {
     /** Matches the start of a formula, also in full-width characters. A signed number is not a formula. */
     private static final Pattern FORMULA_START =
@@ -13,13 +13,15 @@ public final class SpreadsheetFormulas {
 
     private SpreadsheetFormulas() {}
 
-    /** Returns {@code row} with an apostrophe before each value that is a formula. */
+    /** Returns {@code row} for CSV, with an apostrophe before each value that is a formula. */
     public static Map<String, RdfTerm> escapeRow(Map<String, RdfTerm> row) {
         Map<String, RdfTerm> escapedRow = new HashMap<>(row);
         escapedRow.replaceAll(
-                (variable, term) -> FORMULA_START.matcher(term.value()).lookingAt()
-                        ? RdfTerm.ofLiteral("'" + term.value(), null, null)
-                        : term);
+                (variable, term) -> isFormula(term.value()) ? RdfTerm.ofLiteral("'" + term.value(), null, null) : term);
         return escapedRow;
+    }
+
+    static boolean isFormula(String cell) {
+        return FORMULA_START.matcher(cell).lookingAt();
     }
 }

@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,10 +27,12 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.sparql.resultset.ResultsReader;
+import org.apache.jena.sparql.sse.SSE;
 import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.vocabulary.RDF;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Reads each format back, to check that text from a pod cannot change the structure of a result. */
@@ -58,28 +61,63 @@ class ResultWriterTest {
         assertThat(graph.stream().map(Triple::getSubject).distinct()).hasSize(1);
     }
 
-    @Test
-    void preservesEveryTermOfJsonTable() {
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "TSV"})
+    void preservesEveryTermOfTable(ResultFormat format) {
         List<RdfTerm> terms = new ArrayList<>(OBJECTS);
         terms.add(RdfTerm.ofLiteral("\0\\\uD83D\uDE00", null, "ar--rtl"));
-        InputStream body =
-                writeRows(QueryForm.SELECT, ResultFormat.JSON, terms.stream().map(term -> Map.of("object", term)));
-        assertThat(parseColumn(ResultFormat.JSON, body))
+        InputStream body = writeRows(QueryForm.SELECT, format, terms.stream().map(term -> Map.of("object", term)));
+        assertThat(parseColumn(format, body))
                 .isEqualTo(terms.stream().map(TermEncoding::toNode).toList());
     }
 
-    @Test
-    void preservesUnboundVariablesAndIdentityOfBlankNodesInJsonTable() {
+    @ParameterizedTest
+    @EnumSource(names = {"JSON", "TSV"})
+    void preservesUnboundVariablesAndIdentityOfBlankNodes(ResultFormat format) {
         Map<String, RdfTerm> first = Map.of("object", RdfTerm.ofBlankNode("first"));
         Map<String, RdfTerm> second = Map.of("object", RdfTerm.ofBlankNode("second"));
-        List<Node> nodes = parseColumn(
-                ResultFormat.JSON,
-                writeRows(QueryForm.SELECT, ResultFormat.JSON, Stream.of(first, second, first, Map.of())));
+        List<Node> nodes =
+                parseColumn(format, writeRows(QueryForm.SELECT, format, Stream.of(first, second, first, Map.of())));
         assertThat(nodes.get(0))
                 .matches(Node::isBlank)
                 .isNotEqualTo(nodes.get(1))
                 .isEqualTo(nodes.get(2));
         assertThat(nodes.get(3)).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "=1+1"                    | "\\u003D1+1"
+            "@SUM(A1)"@en             | "\\u0040SUM(A1)"@en
+            " +A1"                    | "\\u0020+A1"
+            "\\uFF1D1"                | "\\uFF1D1"
+            "-5"^^<urn:type>          | "\\u002D5"^^<urn:type>
+            "-e1"^^xsd:double         | "\\u002De1"^^<http://www.w3.org/2001/XMLSchema#double>
+            "\\t=1\\"\\t=2\\n=3"      | "\\t=1\\"\\t=2\\n=3"
+            "a=b"                     | "a=b"
+            ""@en                     | ""@en
+            "-5"                      | "-5"
+            -5                        | -5
+            """)
+    void escapesFormulaInTsvAndPreservesTerm(String turtle, String expectedField) throws IOException {
+        Node node = SSE.parseNode(turtle);
+        byte[] encoding = TermEncoding.encodeNode(node);
+        RdfTerm term = TermEncoding.decodeTerm(encoding, 0, encoding.length);
+
+        byte[] body = writeRows(QueryForm.SELECT, ResultFormat.TSV, Stream.of(Map.of("object", term)))
+                .readAllBytes();
+
+        assertThat(body).asString(UTF_8).isEqualTo("?object\n" + expectedField + "\n");
+        assertThat(parseColumn(ResultFormat.TSV, new ByteArrayInputStream(body)))
+                .containsExactly(node);
+    }
+
+    @Test
+    void writesEmptyTsvFieldForUnboundVariable() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        TsvTableWriter.writeTable(
+                List.of("a", "b", "c"), List.of(Map.of("b", PREDICATE)).iterator(), output);
+        assertThat(output.toString(UTF_8)).isEqualTo("?a\t?b\t?c\n\t<https://pod.example/p>\t\n");
     }
 
     @Test

@@ -1,0 +1,57 @@
+package io.ltq.server.sparql;
+
+import static java.util.stream.Collectors.joining;
+
+import io.ltq.api.RdfTerm;
+import io.ltq.engine.rdf.TermEncoding;
+import java.io.OutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.jena.atlas.io.AWriter;
+import org.apache.jena.atlas.io.IO;
+import org.apache.jena.atlas.io.StringWriterI;
+import org.apache.jena.graph.Node;
+import org.apache.jena.riot.out.NodeFmtLib;
+import org.apache.jena.riot.out.NodeFormatter;
+import org.apache.jena.riot.out.NodeFormatterTTL;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serializes the rows of a SELECT as SPARQL TSV results. A literal that a spreadsheet would evaluate has its first
+ * character written as a Turtle numeric escape, which denotes the same term; see journal/safe-defaults.md.
+ */
+final class TsvTableWriter {
+    private TsvTableWriter() {}
+
+    static void writeTable(List<String> variables, Iterator<Map<String, RdfTerm>> rows, OutputStream output) {
+        AWriter writer = IO.wrapUTF8(output);
+        NodeFormatter formatter = new NodeFormatterTTL();
+        writeLine(variables.stream().map(variable -> "?" + variable), writer);
+        rows.forEachRemaining(row ->
+                writeLine(variables.stream().map(variable -> formatField(row.get(variable), formatter)), writer));
+        writer.flush();
+    }
+
+    private static void writeLine(Stream<String> fields, AWriter writer) {
+        writer.write(fields.collect(joining("\t", "", "\n")));
+    }
+
+    private static String formatField(@Nullable RdfTerm term, NodeFormatter formatter) {
+        if (term == null) {
+            return "";
+        }
+        Node node = TermEncoding.toNode(term);
+        StringWriterI buffer = new StringWriterI();
+        formatter.format(buffer, node);
+        String field = buffer.toString();
+        // A spreadsheet removes the quotes of a field before it looks for a formula.
+        if (term.value().isEmpty() || !SpreadsheetFormulas.isFormula(field.replace("\"", ""))) {
+            return field;
+        }
+        // The Turtle formatter also omits the quotes of some ill-formed numbers, such as -e1.
+        String quotedLiteral = NodeFmtLib.strNT(node);
+        return "\"\\u%04X%s".formatted((int) quotedLiteral.charAt(1), quotedLiteral.substring(2));
+    }
+}
