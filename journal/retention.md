@@ -66,3 +66,16 @@ last row would have risen by about 60 MB. Five minutes do not rule out a much sl
 Version 0.1.0 did not list its claims under their ledger, so the clean-up does not find those that exist at the upgrade. Finding them
 means listing all claims in one reply, which is what broke the connections to the coordinators, and no later version leaves such a
 claim. They stay; their number cannot grow.
+
+## The size of the ledger list
+
+Retention, repair, a bookie's restart and its garbage collector all list the ledgers. ZooKeeper's client closes its connection on a
+reply above 1 MB, which is 45,000 ids or 250 node-hours of retention. Nothing would then have deleted a ledger again.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse a node whose `nodes × retention` is too large | Could refuse a restart, and the count also depends on the query rate |
+| A tree of znodes | Needs a migration, which nodes of two versions would run concurrently |
+| Raise the log client's `jute.maxbuffer` | Chosen. The server limits only requests, so no stored data or coordinator changes |
+
+`CoordinatorTest` lists 4 MB of names, which never succeeded before. Every node still reads the whole list each second; that load was not measured.

@@ -10,6 +10,8 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.ZKConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,12 @@ public final class CoordinatorClients {
     public static final int SESSION_TIMEOUT_MS = 6000;
 
     private static final int RETRY_DELAY_MS = 50;
+
+    /**
+     * One reply lists all ledgers. The client's default limit of 1 MB holds 45,000, and a larger reply closes its
+     * connection. This one holds 11 million, and still rejects a TLS record or an HTTP status line read as a length.
+     */
+    private static final int MAX_REPLY_BYTES = 256 << 20;
 
     private final List<CoordinatorAddress> addresses;
 
@@ -51,7 +59,10 @@ public final class CoordinatorClients {
 
     /** Returns a started client, which connects in the background and retries an operation for one session timeout. */
     public CuratorFramework createCurator() {
+        ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         CuratorFramework client = CuratorFrameworkFactory.builder()
+                .zkClientConfig(config)
                 .connectString(getConnectString())
                 .ensembleTracker(false)
                 .sessionTimeoutMs(SESSION_TIMEOUT_MS)

@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.Tag;
@@ -41,6 +42,21 @@ class CoordinatorTest {
                     .contains("committed");
         }
         assertThatThrownBy(() -> Coordinator.bootstrap(directory)).hasMessageContaining("already holds");
+    }
+
+    /** Long names give the reply the size of one with 180,000 ledger ids, four times ZooKeeper's default limit. */
+    @Test
+    void listsChildrenBeyondDefaultReplyLimit() throws Exception {
+        try (Coordinator coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory, 0))) {
+            CoordinatorClients clients = new CoordinatorClients(coordinator.getConnectString(), null);
+            List<String> names = IntStream.range(0, 8)
+                    .mapToObj(index -> index + "n".repeat(512 * 1024))
+                    .toList();
+            names.forEach(name -> createZnode(clients, "/" + name));
+
+            assertThat(listZnodes(clients).stream().filter(names::contains).count())
+                    .isEqualTo(names.size());
+        }
     }
 
     @Test
