@@ -16,8 +16,7 @@ class AcceptQueueTest extends LoopbackFixture {
         TestServer server = startServer(Protocol.HTTP_1, Call::sendTurtle);
         fetchTimeoutMs = 8000;
         try (PausingRelay relay = new PausingRelay(server.getPort(), 100)) {
-            policy = new FetchPolicy(
-                    List.of(relay.getOrigin() + "/*/"), List.of(relay.getOrigin()), List.of(), List.of(), true);
+            setPodOrigins(List.of(relay.getOrigin()));
             relay.pauseResponses(2000);
             List<CompletableFuture<FetchResult>> burst =
                     startQuery(createUrls(400, index -> relay.getOrigin() + "/burst" + index + "/doc"), null);

@@ -62,16 +62,26 @@ abstract class LoopbackFixture {
     TestServer startServer(Protocol protocol, Consumer<Call> handler) {
         TestServer server = addServer(new TestServer(protocol, null, handler));
         List<String> origins = servers.stream().map(TestServer::getOrigin).toList();
-        policy = new FetchPolicy(
-                origins.stream().map(origin -> origin + "/*/").toList(),
+        policy = createPolicy(
                 origins,
                 origins,
                 servers.stream()
                         .filter(other -> other.protocol == Protocol.HTTP_2)
                         .map(TestServer::getOrigin)
-                        .toList(),
-                true);
+                        .toList());
         return server;
+    }
+
+    /** Restricts the policy to {@code origins}, whose first path segments are pods, over HTTP/1.1 and without bearer tokens. */
+    void setPodOrigins(List<String> origins) {
+        policy = createPolicy(origins, List.of(), List.of());
+    }
+
+    private static FetchPolicy createPolicy(
+            List<String> origins, List<String> bearerOrigins, List<String> http2Origins) {
+        List<String> podPatterns =
+                origins.stream().map(origin -> origin + "/*/").toList();
+        return new FetchPolicy(podPatterns, origins, bearerOrigins, http2Origins, true);
     }
 
     /** Starts a server for the host {@code pod.test}. */

@@ -97,8 +97,7 @@ class PoolDelayTest extends LoopbackFixture {
                 .limit(2)
                 .map(server -> "http://pod.test:" + server.getPort())
                 .toList();
-        policy = new FetchPolicy(
-                origins.stream().map(origin -> origin + "/*/").toList(), origins, List.of(), List.of(), true);
+        setPodOrigins(origins);
         return origins;
     }
 

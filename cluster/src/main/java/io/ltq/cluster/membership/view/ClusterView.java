@@ -162,9 +162,13 @@ public record ClusterView(
         List<FetchPolicy> replaced = Stream.concat(replacedPolicies.stream(), Stream.of(policy.policy()))
                 .distinct()
                 .collect(Collectors.toCollection(ArrayList::new));
+        int characterCount = replaced.stream()
+                .map(FetchPolicy::toString)
+                .mapToInt(String::length)
+                .sum();
         // The first is the policy with which the cluster started, so nodes are most likely to be configured with it.
-        while (replaced.size() > 2 && replaced.toString().length() > MAX_REPLACED_POLICY_CHARACTERS) {
-            replaced.remove(1);
+        while (replaced.size() > 2 && characterCount > MAX_REPLACED_POLICY_CHARACTERS) {
+            characterCount -= replaced.remove(1).toString().length();
         }
         return withPolicy(newPolicy, List.copyOf(replaced));
     }
