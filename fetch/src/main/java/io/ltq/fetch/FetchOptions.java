@@ -80,7 +80,8 @@ public final class FetchOptions {
     @Option(
             names = "--cache-size-mib",
             paramLabel = "MIB",
-            description = "Size of the response cache. Default: 1/16 of the heap, at most 512.")
+            description = "Size of the response cache, and the maximum for each of a node's other document caches."
+                    + " Default: 1/16 of the heap, at most 512.")
     private @Nullable Integer cacheSizeMib;
 
     @Option(

@@ -10,6 +10,7 @@ import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
 import io.ltq.server.admission.AdmissionController;
@@ -89,14 +90,16 @@ final class Node implements AutoCloseable {
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
         membership = resources.addResource(new ZooKeeperMembership(
                 config.self(), options.fetch.toPolicy(), options.cluster.toMembershipConfig(), coordinators, time));
+        FetchConfig fetchConfig = options.fetch.toConfig();
         podFetcher = resources.addResource(
-                new PodFetcher(options.fetch.toConfig(), membership::getPolicy, membership, networkLoops, time));
+                new PodFetcher(fetchConfig, membership::getPolicy, membership, networkLoops, time));
 
         PeerConfig peerConfig = new PeerConfig(
                 config.api().bindAddress(),
                 config.self().peerPort(),
                 config.api().certificates(),
-                options.cluster.getMaxFlushInterval());
+                options.cluster.getMaxFlushInterval(),
+                fetchConfig.cacheBytes());
         Executor historyDecoders = resources.addPool(ThreadPools.createCpuPool("ltq-replay"));
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(
                 peerConfig,
@@ -107,7 +110,8 @@ final class Node implements AutoCloseable {
                 historyDecoders,
                 time));
         Executor parsers = resources.addPool(ThreadPools.createCpuPool("ltq-parser"));
-        engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, time, this::selectEventLoop, parsers);
+        EngineConfig engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());
+        engine = new QueryEngine(engineConfig, fetcher, time, this::selectEventLoop, parsers);
 
         LOG.info(
                 "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());

@@ -2,6 +2,7 @@ package io.ltq.cluster.peer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
@@ -26,8 +27,7 @@ final class BodyDownloader {
     static final int CHUNK_BYTES = 128 * 1024;
 
     private static final int WINDOW_BYTES = 4 * CHUNK_BYTES;
-    private static final long MAX_CACHE_BYTES =
-            Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
+    private static final long MAX_CACHE_BYTES = 128L << 20;
     private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     private final PeerConnection connection;
@@ -50,11 +50,12 @@ final class BodyDownloader {
     }
 
     /** Creates the cache that all connections of a node share. */
-    static Cache<ByteBuffer, byte[]> createCache() {
+    static Cache<ByteBuffer, byte[]> createCache(long maxBytes) {
         return Caffeine.newBuilder()
-                .maximumWeight(MAX_CACHE_BYTES)
+                .maximumWeight(Math.min(MAX_CACHE_BYTES, maxBytes))
                 .weigher((ByteBuffer hash, byte[] body) -> body.length)
                 .expireAfterAccess(CACHE_IDLE_TIMEOUT)
+                .scheduler(Scheduler.systemScheduler())
                 .executor(Runnable::run)
                 .build();
     }

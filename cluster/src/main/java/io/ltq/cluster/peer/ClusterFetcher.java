@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     private final TransportContext context;
     private final ReplayingFetcher localFetcher;
-    private final Cache<ByteBuffer, byte[]> largeBodies = BodyDownloader.createCache();
+    private final Cache<ByteBuffer, byte[]> largeBodies;
     private final RequestRouter router;
     private final PeerNetwork<FetchEndpoint> network;
     private int port;
@@ -40,7 +40,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             throws IOException {
         this.context = context;
         this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time()::getNanos);
-        this.router = new RequestRouter(context, this::findSender);
+        this.largeBodies = BodyDownloader.createCache(config.maxCacheBytes());
+        this.router = new RequestRouter(context, this::findSender, config.maxCacheBytes());
         this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
     }
 

@@ -38,7 +38,12 @@ final class HotDocumentCache {
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
     private final AtomicLong byteCount = new AtomicLong();
     private final Prefetcher prefetcher = new Prefetcher();
+    private final long maxBytes;
     private int nextEvictionSlot;
+
+    HotDocumentCache(long maxBytes) {
+        this.maxBytes = Math.min(MAX_BYTES, maxBytes);
+    }
 
     /** Overlaps the cache misses of the following lookups of {@code requests}. */
     void prefetchSlots(List<OpenRequest> requests, @Nullable PredicateSet predicates) {
@@ -71,7 +76,7 @@ final class HotDocumentCache {
         int slot = toSlot(hash);
         if (lastArrivalFingerprints[slot] != toFingerprint(hash)) {
             lastArrivalFingerprints[slot] = toFingerprint(hash);
-        } else if (byteCount.get() + document.body().length <= MAX_BYTES) {
+        } else if (byteCount.get() + document.body().length <= maxBytes) {
             replaceEntry(slot, new Entry(url, predicates, document));
             entryFingerprints[slot] = toFingerprint(hash);
         }

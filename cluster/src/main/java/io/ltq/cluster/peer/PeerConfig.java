@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certificates null for plain text, which is allowed on loopback only
  * @param maxFlushInterval the longest time for which a message waits to share a packet with others
+ * @param maxCacheBytes a bound on each cache of other nodes' results: hot documents and large bodies
  */
 public record PeerConfig(
-        String bindHost, int port, @Nullable ClusterCertificates certificates, Duration maxFlushInterval) {
+        String bindHost,
+        int port,
+        @Nullable ClusterCertificates certificates,
+        Duration maxFlushInterval,
+        long maxCacheBytes) {
     public static final Duration DEFAULT_MAX_FLUSH_INTERVAL = Duration.ofMillis(30);
 
     private static final int FLUSH_INTERVAL_LIMIT_MS = 100;

@@ -33,8 +33,8 @@ final class RequestRouter {
 
     /** What depends on the policy. The cache does, because a new policy may block an origin. */
     private record PolicyState(PodLocator locator, HotDocumentCache hotDocuments) {
-        PolicyState(FetchPolicy policy) {
-            this(PodLocator.of(policy), new HotDocumentCache());
+        PolicyState(FetchPolicy policy, long maxCacheBytes) {
+            this(PodLocator.of(policy), new HotDocumentCache(maxCacheBytes));
         }
     }
 
@@ -43,6 +43,7 @@ final class RequestRouter {
     private final TransportContext context;
     private final Membership membership;
     private final SenderLookup senders;
+    private final long maxCacheBytes;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
 
     /** Bounded by the open requests of this node's queries. */
@@ -50,11 +51,12 @@ final class RequestRouter {
 
     private volatile PolicyState policyState;
 
-    RequestRouter(TransportContext context, SenderLookup senders) {
+    RequestRouter(TransportContext context, SenderLookup senders, long maxCacheBytes) {
         this.context = context;
         this.membership = context.membership();
         this.senders = senders;
-        this.policyState = new PolicyState(membership.getPolicy());
+        this.maxCacheBytes = maxCacheBytes;
+        this.policyState = new PolicyState(membership.getPolicy(), maxCacheBytes);
     }
 
     void addSession(ClusterSession session) {
@@ -117,7 +119,7 @@ final class RequestRouter {
     void processChanges() {
         FetchPolicy policy = membership.getPolicy();
         if (!policy.equals(policyState.locator().getPolicy())) {
-            policyState = new PolicyState(policy);
+            policyState = new PolicyState(policy, maxCacheBytes);
         }
         policyState.hotDocuments().evictExpiredDocuments(context.time().getNanos());
         sessions.values().forEach(ClusterSession::recordLocalDelay);

@@ -14,7 +14,7 @@ class HotDocumentCacheTest {
 
     @Test
     void admitsNoDocumentAtItsFirstArrival() {
-        HotDocumentCache cache = new HotDocumentCache();
+        HotDocumentCache cache = new HotDocumentCache(Long.MAX_VALUE);
         List<String> urls = IntStream.range(0, 2000)
                 .mapToObj(index -> PeerTestCluster.ORIGIN + "/pod/" + index)
                 .toList();
@@ -24,5 +24,20 @@ class HotDocumentCacheTest {
         assertThat(urls)
                 .filteredOn(url -> cache.findDocument(url, null) != null)
                 .isEmpty();
+    }
+
+    @Test
+    void admitsNoDocumentThatExceedsMaxBytes() {
+        HotDocumentCache cache = new HotDocumentCache(1000);
+        String url = PeerTestCluster.ORIGIN + "/pod/profile";
+        Fetched large =
+                new Fetched(new byte[1001], "text/turtle", new byte[32], Access.ANONYMOUS, 0, 0, Long.MAX_VALUE);
+
+        cache.offerDocument(url, null, large);
+        cache.offerDocument(url, null, large);
+        assertThat(cache.findDocument(url, null)).isNull();
+
+        cache.offerDocument(url, null, DOCUMENT);
+        assertThat(cache.findDocument(url, null)).isSameAs(DOCUMENT);
     }
 }

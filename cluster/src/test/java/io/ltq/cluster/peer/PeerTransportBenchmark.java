@@ -62,7 +62,8 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
     public Integer call() throws Exception {
         ClusterCertificates certificates =
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory);
-        PeerConfig config = new PeerConfig("127.0.0.1", 0, certificates, Duration.ofMillis(flushIntervalMs));
+        PeerConfig config =
+                new PeerConfig("127.0.0.1", 0, certificates, Duration.ofMillis(flushIntervalMs), Long.MAX_VALUE);
         PeerTestCluster cluster = new PeerTestCluster();
         List<ScriptedFetcher> pods =
                 Stream.generate(ScriptedFetcher::new).limit(nodeCount).toList();

@@ -36,6 +36,12 @@ public record EngineConfig(
         requirePositive("documentIndexCacheBytes", documentIndexCacheBytes);
     }
 
+    /** Returns these limits with an index cache that holds at most {@code maxBytes}, which may be zero. */
+    public EngineConfig limitIndexCache(long maxBytes) {
+        long cacheBytes = Math.max(1, Math.min(documentIndexCacheBytes, maxBytes));
+        return new EngineConfig(maxQueryMemoryBytes, maxTotalMemoryBytes, maxQueryCpuTime, cacheBytes, linkPriority);
+    }
+
     int getExpansionPermitCount() {
         return (int) Math.max(1, Math.min(maxTotalMemoryBytes / BYTES_PER_EXPANSION_PERMIT, Integer.MAX_VALUE));
     }

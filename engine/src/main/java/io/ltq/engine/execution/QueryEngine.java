@@ -43,7 +43,7 @@ public final class QueryEngine {
         this.backgroundPool = backgroundPool;
         LoaderResources loaderResources = new LoaderResources(
                 fetcher,
-                new DocumentIndexCache(config.documentIndexCacheBytes(), backgroundPool),
+                new DocumentIndexCache(config.documentIndexCacheBytes(), backgroundPool, timeSource::getNanos),
                 new ExpansionPermits(config.getExpansionPermitCount()),
                 timeSource);
         services = new EngineServices(config, loaderResources, new EngineStatistics(), queryThreads);

@@ -2,7 +2,9 @@ package io.ltq.engine.rdf;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -10,11 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Indexes each large document once per node, off the event loops. Thread-safe. */
 public final class DocumentIndexCache {
+    /** Frees the indexes of superseded versions and of one user's documents, which no query may request again. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
     private record Key(
             String url,
             String contentType,
@@ -25,12 +31,15 @@ public final class DocumentIndexCache {
     private final Cache<Key, IndexedDocument> cache;
     private final Map<Key, SharedIndex> heldIndexes = new HashMap<>();
 
-    public DocumentIndexCache(long maxBytes, Executor executor) {
+    public DocumentIndexCache(long maxBytes, Executor executor, LongSupplier nanoClock) {
         this.executor = executor;
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
                 .weigher((Key key, IndexedDocument document) -> Math.toIntExact(document.getRetainedBytes()))
+                .expireAfterAccess(IDLE_TIMEOUT)
+                .ticker(nanoClock::getAsLong)
+                .scheduler(Scheduler.systemScheduler())
                 .build();
     }
 

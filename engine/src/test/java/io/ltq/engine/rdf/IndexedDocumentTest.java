@@ -3,10 +3,13 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +58,7 @@ class IndexedDocumentTest {
     @Test
     void dividesItsSizeAmongHoldersAndCancelsIndexingWithoutAny() {
         List<Runnable> tasks = new ArrayList<>();
-        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, tasks::add);
+        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, tasks::add, System::nanoTime);
         SourceDocument source = generateDocument();
         DocumentIndexCache.SharedIndex first = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
         DocumentIndexCache.SharedIndex second = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
@@ -72,14 +75,37 @@ class IndexedDocumentTest {
 
     @Test
     void sharesIndexOnlyWithinOneScope() {
-        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run);
-        Function<String, IndexedDocument> index = user -> {
-            DocumentIndexCache.SharedIndex shared =
-                    cache.acquireIndex(generateDocument(), new byte[32], user, JsonLdContexts.EMPTY);
-            shared.releaseIndex();
-            return shared.getFuture().join();
-        };
+        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run, System::nanoTime);
+        Function<String, IndexedDocument> index = user -> getIndex(cache, user);
         assertThat(index.apply(null)).isSameAs(index.apply(null)).isNotSameAs(index.apply("alice"));
         assertThat(index.apply("alice")).isNotSameAs(index.apply("bob"));
+    }
+
+    @Test
+    void expiresAnIndexFiveMinutesAfterItsLastUse() {
+        AtomicLong nanos = new AtomicLong();
+        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run, nanos::get);
+        IndexedDocument first = getIndex(cache, "alice");
+        for (int useCount = 0; useCount < 2; useCount++) {
+            nanos.addAndGet(Duration.ofMinutes(4).toNanos());
+            assertThat(getIndex(cache, "alice")).isSameAs(first);
+        }
+
+        nanos.addAndGet(Duration.ofMinutes(5).toNanos());
+        assertThat(getIndex(cache, "alice")).isNotSameAs(first);
+    }
+
+    @Test
+    void keepsNoIndexWithACacheLimitOfZero() {
+        long maxBytes = EngineConfig.DEFAULT.limitIndexCache(0).documentIndexCacheBytes();
+        DocumentIndexCache cache = new DocumentIndexCache(maxBytes, Runnable::run, System::nanoTime);
+        assertThat(getIndex(cache, null)).isNotSameAs(getIndex(cache, null));
+    }
+
+    private static IndexedDocument getIndex(DocumentIndexCache cache, String user) {
+        DocumentIndexCache.SharedIndex shared =
+                cache.acquireIndex(generateDocument(), new byte[32], user, JsonLdContexts.EMPTY);
+        shared.releaseIndex();
+        return shared.getFuture().join();
     }
 }
