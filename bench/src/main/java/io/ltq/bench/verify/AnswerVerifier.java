@@ -47,10 +47,10 @@ public final class AnswerVerifier {
     private final Query query;
     private final ViolationCollector collector;
 
-    private AnswerVerifier(Manifest manifest, List<QueryEvent> events) {
+    private AnswerVerifier(Query query, Manifest manifest, List<QueryEvent> events) {
         this.manifest = manifest;
         this.events = events;
-        this.query = parseQuery(manifest.query());
+        this.query = query;
         this.collector = new ViolationCollector(manifest.id());
     }
 
@@ -61,7 +61,12 @@ public final class AnswerVerifier {
      * @return an empty list if the answer is right
      */
     public static List<Violation> verifyAnswer(Manifest manifest, List<QueryEvent> events, DocumentSource source) {
-        AnswerVerifier verifier = new AnswerVerifier(manifest, events);
+        return verifyAnswer(parseQuery(manifest.query()), manifest, events, source);
+    }
+
+    static List<Violation> verifyAnswer(
+            Query query, Manifest manifest, List<QueryEvent> events, DocumentSource source) {
+        AnswerVerifier verifier = new AnswerVerifier(query, manifest, events);
         verifier.runChecks(source);
         return verifier.collector.getViolations();
     }

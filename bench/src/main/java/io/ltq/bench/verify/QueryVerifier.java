@@ -14,6 +14,7 @@ import io.ltq.simulator.content.PodContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.jena.query.Query;
 
 /** Runs every check that concerns one query on a client's record of it, against simulated pods. Thread-safe. */
 public final class QueryVerifier {
@@ -53,10 +54,12 @@ public final class QueryVerifier {
                                 Check.ISOLATION, "user " + viewer + " received a text of user " + other)));
         Manifest manifest = record.manifest();
         if (manifest != null) {
-            checkEcho(record.submission().request(), accepted.get(), manifest, collector);
+            QueryRequest request = record.submission().request();
+            Query query = AnswerVerifier.parseQuery(request.query());
+            checkEcho(request, query, accepted.get(), manifest, collector);
             EntryVerifier entries = new EntryVerifier(content, record, clockSkewMillis);
             entries.verifyEntries(manifest, collector);
-            AnswerVerifier.verifyAnswer(manifest, listFinalEvents(record), entries)
+            AnswerVerifier.verifyAnswer(query, manifest, listFinalEvents(record), entries)
                     .forEach(violation -> collector.addViolation(violation.check(), violation.detail()));
         }
         return collector.getViolations();
@@ -96,10 +99,14 @@ public final class QueryVerifier {
 
     /** The manifest is the basis of all other checks, so it must describe the query that the client sent. */
     private static void checkEcho(
-            QueryRequest request, QueryEvent.Accepted accepted, Manifest manifest, ViolationCollector collector) {
+            QueryRequest request,
+            Query query,
+            QueryEvent.Accepted accepted,
+            Manifest manifest,
+            ViolationCollector collector) {
         collector.requireEqual(Check.LABEL, "manifest.id", manifest.id(), accepted.id());
         collector.requireEqual(Check.LABEL, "manifest.query", manifest.query(), request.query());
-        RequestDefaults defaults = new RequestDefaults(request, AnswerVerifier.parseQuery(request.query()));
+        RequestDefaults defaults = new RequestDefaults(request, query);
         Set<String> seeds = defaults.resolveSeeds();
         Reachability reachability = defaults.resolveReachability();
         collector.requireEqual(Check.REACHABILITY, "accepted.seeds", Set.copyOf(accepted.seeds()), seeds);
