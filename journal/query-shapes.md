@@ -67,13 +67,38 @@ evaluator steps, over 20 genres and with 100 books added at a time:
 Those backtrack once a row is decided, and skip decided outer rows with path compression; without that, each new inner row would still visit
 all of them. A join without outer values pays one null check per match.
 
-Sorted input stays quadratic: an index lists the newest row first, and here that is the least likely to be lower. A bound for every order needs
-an operator with an extremum and a heap per group and per kind of comparable value. `MIN` in a subquery already is that, so it was not built.
+Sorted input stayed quadratic: an index lists the newest row first, and here that is the least likely to be lower. The next section fixes that.
 
 N-Quads is linear: 802 MB allocated for 2,000 documents and 8,020 MB for 20,000, and 12 to 15 times the elapsed time in three repetitions.
 That is 13 times the allocation of N-Triples, which does not go through Jena's parser. It was left alone, since pods are asked for Turtle first.
 
+## The latest item of each group
+
+No order of probing helps `NOT EXISTS` with `>` on ascending values: each new row is the greatest so far, and learns that only from all the others.
+`RunningExtremum` now reduces the inner pattern to its maximum per group, and probes skip superseded maxima as they skip decided outer rows. The
+original condition still tests each remaining pair. Evaluator steps with `>`, on the same catalog:
+
+| Prices | Before: 2,000 books | 20,000 | After: 2,000 | 20,000 |
+| --- | --- | --- | --- | --- |
+| ascending | 599,000 | 52,300,000 | 81,000 | 819,000 |
+| descending | 101,000 | 1,020,000 | 63,000 | 621,000 |
+| random | 139,000 | 1,680,000 | 63,000 | 645,000 |
+
+Rewriting to `MAX` would be wrong. It orders all terms, so one date among the prices would change the answer, and it blocks, whereas `EXISTS` streams.
+One maximum for all numbers is wrong too: 16777217 equals the float 16777216, but only the former exceeds the integer 16777216. There is thus one
+per datatype and time zone. The first random test did not notice when all numbers shared one, until those terms got a set of their own.
+
+Only patterns with one subject and no further new variable qualify. The extremum reads every solution, so on a pattern that multiplies rows it would be
+slower than stopping at the first. Each new maximum is also compared with all undecided rows of its group, which are many only if the outer values are
+not among the inner ones, or tie.
+
+## Sorting terms of mixed types
+
+One run of `order by any term` took 20 times as long for ten times the documents. Seven further runs of the unchanged code, on a busy machine, gave
+4.9, 7.7, 8.7, 8.8, 9.1, 9.6 and 14.6. On a similar catalog, the evaluator takes 479,000 steps for 24,000 rows and 5,460,000 for 240,000, which is
+within n log n. The cause of the one slow run is unknown, and nothing was changed.
+
 ## Checks
 
-`EvaluatorPropertyTest` agreed with ARQ on 60,000 cases, with its generator biased toward closures and equality filters. `ComplexityTest`
-counts steps, and `JsonLdTest` compares with Jena's reader.
+`EvaluatorPropertyTest` agreed with ARQ on 60,000 cases, with its generator biased toward closures and equality filters, and on 40,000
+of `EXISTS` with an inequality. `ComplexityTest` counts steps, and `JsonLdTest` compares with Jena's reader.

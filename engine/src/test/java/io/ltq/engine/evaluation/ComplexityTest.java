@@ -58,6 +58,38 @@ class ComplexityTest {
                 1);
     }
 
+    /** Each template yields ascending values, or descending ones if it has a minus sign. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ?q > ?p; %d; 1; :n999
+            ?q < ?p; %d; 1000; :n0
+            ?p > ?q; -%d.5; 1; :n999
+            ?q >= ?p + 1; %de0; 100; :n999
+            ?p < ?q; "%d-01-01T00:00:00Z"^^xsd:dateTime; 1; :n999
+            ?q > ?p; "%d"; 1; :n999
+            """)
+    void findsExtremumOfSortedValuesInLinearNumberOfSteps(
+            String condition, String valueTemplate, int nodesPerDocument, String expectedRow) {
+        EvaluationDriver driver =
+                startQuery("SELECT ?a { ?a a ?t ; :value ?p FILTER NOT EXISTS { ?b a ?t ; :value ?q FILTER(" + condition
+                        + ") } }");
+        int stepsPerSlice = 10;
+        int stepCount = 0;
+        for (int firstIndex = 0; firstIndex < GRAPH_SIZE; firstIndex += nodesPerDocument) {
+            String turtle = IntStream.range(firstIndex, firstIndex + nodesPerDocument)
+                    .mapToObj(index ->
+                            ":n%d a :Node ; :value %s . ".formatted(index, valueTemplate.formatted(2000 + index)))
+                    .collect(Collectors.joining());
+            driver.addDocument(URL + firstIndex, parseTurtle(turtle));
+            do {
+                stepCount += stepsPerSlice;
+            } while (driver.getEvaluator().runSlice(stepsPerSlice));
+        }
+
+        assertThat(stepCount).isLessThan(MAX_STEPS_PER_NODE * GRAPH_SIZE);
+        assertThat(driver.finishQuery().formatRows()).containsExactly(expectedRow);
+    }
+
     private static void checkStepCount(String pattern, int maxStepsPerNode, int expectedRowCount) {
         EvaluationDriver driver = startQuery("SELECT * { " + pattern + " }");
         driver.addDocument(

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
@@ -31,8 +32,19 @@ class EvaluatorPropertyTest {
 
     @Test
     void agreesWithArq() {
+        checkScenarios(RandomQueries::generateQuery, RandomQueries::generateDocuments);
+    }
+
+    @Test
+    void agreesWithArqOnExistsWithInequality() {
+        checkScenarios(RandomQueries::generateInequalityQuery, RandomQueries::generateComparableDocuments);
+    }
+
+    private static void checkScenarios(
+            Function<RandomQueries, String> queryFactory,
+            Function<RandomQueries, Map<String, List<Triple>>> documentFactory) {
         Assertions.assertAll(IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .mapToObj(seed -> () -> new Scenario(seed).checkAllProperties()));
+                .mapToObj(seed -> () -> new Scenario(seed, queryFactory, documentFactory).checkAllProperties()));
     }
 
     private static final class Scenario {
@@ -42,11 +54,14 @@ class EvaluatorPropertyTest {
         private final QueryPlan plan;
         private final ArqOracle oracle;
 
-        Scenario(int seed) {
+        Scenario(
+                int seed,
+                Function<RandomQueries, String> queryFactory,
+                Function<RandomQueries, Map<String, List<Triple>>> documentFactory) {
             random = new Random(new SplittableRandom(seed).nextLong());
             RandomQueries generator = new RandomQueries(random);
-            String query = generator.generateQuery();
-            documents = generator.generateDocuments();
+            String query = queryFactory.apply(generator);
+            documents = documentFactory.apply(generator);
             description = "seed " + seed + ": " + query.substring(EvaluationDriver.PREFIXES.length());
             plan = QueryPlan.compile(query);
             oracle = new ArqOracle(query);

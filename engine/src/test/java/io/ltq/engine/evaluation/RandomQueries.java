@@ -17,6 +17,17 @@ import org.apache.jena.graph.Triple;
 final class RandomQueries {
     private static final List<String> VARIABLES = List.of("?a", "?b", "?c", "?d");
 
+    /** Sets of terms among which {@code <} is partial or, through rounding, not transitive. */
+    private static final List<String> COMPARED_TERMS = List.of(
+            "1 01 2 1.0 1.5 0e0 -0e0 '2'^^xsd:int '1'^^xsd:float 'NaN'^^xsd:double 'x'^^xsd:integer",
+            "16777216 16777217 16777216.5 '16777216'^^xsd:float",
+            """
+            '2027-01-01T00:00:00Z'^^xsd:dateTime '2027-01-01T20:00:00Z'^^xsd:dateTime '2027-01-01T10:00:00'^^xsd:dateTime
+            '2027-01-01T24:00:00'^^xsd:dateTime '2027-01-01T14:00:00+14:00'^^xsd:dateTime
+            '2027-01-01T00:00:00-14:00'^^xsd:dateTime '2027-01-03T00:00:00Z'^^xsd:dateTimeStamp '2027-01-01'^^xsd:date
+            '2027-01-03'^^xsd:date '2027-01-02+14:00'^^xsd:date '2027-01-01Z'^^xsd:date '2027-01-02Z'^^xsd:date""",
+            "'a' 'b' 'c' 'b'^^xsd:token 'a'@en 'b'@en 'c'@de true false 1 2 :n0");
+
     private final Random random;
     private final List<String> computedVariables = new ArrayList<>();
 
@@ -25,9 +36,20 @@ final class RandomQueries {
     }
 
     Map<String, List<Triple>> generateDocuments() {
+        return fillDocuments(() -> chooseNode() + " " + choosePredicate() + " " + chooseTerm() + " .");
+    }
+
+    /** Generates the documents for {@link #generateInequalityQuery}: {@code :p} names a group and {@code :q} a value. */
+    Map<String, List<Triple>> generateComparableDocuments() {
+        String[] terms =
+                COMPARED_TERMS.get(random.nextInt(COMPARED_TERMS.size())).split("\\s", -1);
+        return fillDocuments(() -> chooseNode() + chooseText(" :p " + chooseNode(), " :q " + chooseText(terms)) + " .");
+    }
+
+    private Map<String, List<Triple>> fillDocuments(Supplier<String> tripleGenerator) {
         Map<String, List<Triple>> documents = new LinkedHashMap<>();
         for (int index = 2 + random.nextInt(5); index >= 0; index--) {
-            String turtle = repeatText(0, 7, () -> chooseNode() + " " + choosePredicate() + " " + chooseTerm() + " .");
+            String turtle = repeatText(0, 7, tripleGenerator);
             documents.put("http://example.org/n" + index, EvaluationDriver.parseTurtle(turtle));
         }
         return documents;
@@ -35,6 +57,21 @@ final class RandomQueries {
 
     String generateQuery() {
         return EvaluationDriver.PREFIXES + generateSelect(2);
+    }
+
+    /** Generates an EXISTS with an inequality, in forms that an extremum decides and in similar ones that it does not. */
+    String generateInequalityQuery() {
+        String outer = chooseText(
+                "?a :q ?x", "?a :q ?x ; :p ?c", "?a :q ?x OPTIONAL { ?a :p ?c }", "?a :p ?c OPTIONAL { ?a :q ?x }");
+        String inner =
+                chooseText("?b :p ?c ; :q ?y", "[] :p ?c ; :q ?y", "?a :q ?y", "?b :p :n0 ; :q ?y", "?b :q ?x, ?y");
+        String condition = chooseText("?y %s %s", "%2$s %1$s ?y")
+                .formatted(chooseText("<", "<=", ">", ">="), chooseText("?x", "?x", "?x", "?x + 1", "?x - ?y", "1"));
+        String group =
+                "%s FILTER %s { %s FILTER(%s) }".formatted(outer, chooseText("EXISTS", "NOT EXISTS"), inner, condition);
+        return EvaluationDriver.PREFIXES + "SELECT ?a ?c ?x ?g { "
+                + chooseText("%s", "%s", "GRAPH ?g { %s }", "?a :p ?g FILTER EXISTS { %s }")
+                        .formatted(group) + " }";
     }
 
     private String generateSelect(int depth) {

@@ -10,7 +10,7 @@ import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SupportGraph;
 
 /** Returns the combinations of outer values of a {@link Correlation}. The id of each is its row index plus one. */
-final class CombinationScan extends Operator implements Revertible {
+final class CombinationScan extends Operator implements Revertible, ObsoleteRows {
     private final RowTable table;
     private final int idSlot;
     private final IntColumn solvedFlags;
@@ -25,7 +25,8 @@ final class CombinationScan extends Operator implements Revertible {
     }
 
     /** Returns whether the combination at {@code rowIndex} needs no further solution. */
-    boolean isSolved(int rowIndex) {
+    @Override
+    public boolean isObsolete(int rowIndex) {
         return solvedFlags.getValue(rowIndex + 1) != 0;
     }
 

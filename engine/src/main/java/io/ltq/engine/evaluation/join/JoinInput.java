@@ -56,6 +56,11 @@ final class JoinInput {
         return operator instanceof CombinationScan outerValues ? outerValues : null;
     }
 
+    @Nullable
+    ObsoleteRows getObsoleteRows() {
+        return operator instanceof ObsoleteRows obsoleteRows ? obsoleteRows : null;
+    }
+
     int getPosition() {
         return position;
     }

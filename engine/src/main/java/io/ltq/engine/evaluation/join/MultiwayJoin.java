@@ -91,7 +91,7 @@ final class MultiwayJoin extends Operator implements Revertible {
     private void backtrackIfSolved() {
         for (int index = 0; index < level; index++) {
             CombinationScan outerValues = probes[index].getInput().getOuterValues();
-            if (outerValues != null && outerValues.isSolved(outerValues.getRowIndex(row))) {
+            if (outerValues != null && outerValues.isObsolete(outerValues.getRowIndex(row))) {
                 level = index;
                 isProbePending = false;
                 return;

@@ -8,38 +8,38 @@ import io.ltq.engine.evaluation.state.RowIndex;
 import io.ltq.engine.evaluation.state.StepBudget;
 
 /**
- * Skips, among the matches of an index over outer values, those whose EXISTS already has a solution. Path compression
- * keeps later lookups from visiting them again. Confined to the query's thread.
+ * Skips the obsolete rows among the matches of an index. Path compression keeps later lookups from visiting them again.
+ * Confined to the query's thread.
  */
-final class SolvedRowFilter {
-    private final CombinationScan scan;
+final class ObsoleteRowFilter {
+    private final ObsoleteRows input;
     private final RowIndex index;
     private final StepBudget budget;
 
-    /** Per solved row: the distance to an older match, or to {@code NO_ROW}, with only solved matches between; or 0. */
+    /** Per obsolete row: the distance to an older match, or to {@code NO_ROW}, with only obsolete ones between; or 0. */
     private final IntColumn skipDistances;
 
-    /** Creates a filter for {@code index}, whose table holds the rows of {@code scan} in order. */
-    SolvedRowFilter(CombinationScan scan, RowIndex index, OperatorContext context) {
-        this.scan = scan;
+    /** Creates a filter for {@code index}, whose table holds the rows of {@code input} in order. */
+    ObsoleteRowFilter(ObsoleteRows input, RowIndex index, OperatorContext context) {
+        this.input = input;
         this.index = index;
         this.budget = context.getBudget();
         this.skipDistances = context.getRegistry().createColumn();
     }
 
-    /** Returns the first unsolved match from {@code firstMatch} on, or {@code NO_ROW}. */
-    int findUnsolvedMatch(int firstMatch) {
-        int unsolvedMatch = firstMatch;
-        while (unsolvedMatch != NO_ROW && scan.isSolved(unsolvedMatch)) {
+    /** Returns the first match from {@code firstMatch} on that is not obsolete, or {@code NO_ROW}. */
+    int findLiveMatch(int firstMatch) {
+        int liveMatch = firstMatch;
+        while (liveMatch != NO_ROW && input.isObsolete(liveMatch)) {
             budget.chargeSteps(1);
-            unsolvedMatch = getSuccessor(unsolvedMatch);
+            liveMatch = getSuccessor(liveMatch);
         }
-        for (int match = firstMatch; match != unsolvedMatch; ) {
+        for (int match = firstMatch; match != liveMatch; ) {
             int successor = getSuccessor(match);
-            skipDistances.setValue(match, match - unsolvedMatch);
+            skipDistances.setValue(match, match - liveMatch);
             match = successor;
         }
-        return unsolvedMatch;
+        return liveMatch;
     }
 
     private int getSuccessor(int match) {

@@ -21,7 +21,7 @@ final class Probe {
     private final boolean hasKey;
     private final BitSet coveredInputs;
     private final List<Expression> conditions;
-    private final @Nullable SolvedRowFilter solvedRowFilter;
+    private final @Nullable ObsoleteRowFilter obsoleteRowFilter;
     private @Nullable ProbeChoice nextChoice;
     private int firstMatch;
     private long lookupCount;
@@ -44,8 +44,8 @@ final class Probe {
         this.hasKey = !keySlots.isEmpty();
         this.coveredInputs = coveredInputs;
         this.conditions = conditions;
-        CombinationScan outerValues = input.getOuterValues();
-        this.solvedRowFilter = outerValues == null ? null : new SolvedRowFilter(outerValues, index, context);
+        ObsoleteRows obsoleteRows = input.getObsoleteRows();
+        this.obsoleteRowFilter = obsoleteRows == null ? null : new ObsoleteRowFilter(obsoleteRows, index, context);
     }
 
     /** Returns the number of matches of {@code row}, which begin at {@link #getFirstMatch}, or {@link #INCOMPLETE}. */
@@ -56,7 +56,7 @@ final class Probe {
         if (targetRowCount < rowCount) {
             return INCOMPLETE;
         }
-        firstMatch = skipSolvedRows(index.findMatch(row));
+        firstMatch = skipObsoleteRows(index.findMatch(row));
         int count = index.countMatches(firstMatch);
         lookupCount++;
         matchCount += count;
@@ -65,11 +65,11 @@ final class Probe {
 
     /** Returns the match after {@code match}, or {@code NO_ROW}. */
     int findNextMatch(int match) {
-        return skipSolvedRows(index.getNextMatch(match));
+        return skipObsoleteRows(index.getNextMatch(match));
     }
 
-    private int skipSolvedRows(int match) {
-        return solvedRowFilter == null ? match : solvedRowFilter.findUnsolvedMatch(match);
+    private int skipObsoleteRows(int match) {
+        return obsoleteRowFilter == null ? match : obsoleteRowFilter.findLiveMatch(match);
     }
 
     /** Returns the mean number of matches. It starts at 0.5, so an untried probe displaces one that rejects nothing. */

@@ -131,7 +131,9 @@ final class PipelineBuilder {
                 new Scope(scope.graph(), correlation.scanCombinations(plan.getSchema()), SlotSet.of(idSlot), false);
         plan = correlation.assignIds(plan);
         Op pattern = new AlgebraTranslator().compile(exists.getElement());
-        return new ExistsNode.Subpattern(patterns.planPattern(pattern, inner), idSlot, resultSlot);
+        PlanNode extremumPlan = new ExtremumPlanner(patterns, inner, outerSlots).planInequality(pattern);
+        PlanNode solutions = extremumPlan != null ? extremumPlan : patterns.planPattern(pattern, inner);
+        return new ExistsNode.Subpattern(solutions, idSlot, resultSlot);
     }
 
     /** Returns whether {@code condition}, once true for a row, stays true when more EXISTS patterns find solutions. */
