@@ -8,7 +8,6 @@ import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.jena.atlas.io.AWriter;
 import org.apache.jena.atlas.io.IO;
 import org.apache.jena.atlas.io.StringWriterI;
@@ -16,7 +15,6 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.riot.out.NodeFormatter;
 import org.apache.jena.riot.out.NodeFormatterTTL;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes the rows of a SELECT as SPARQL TSV results. A literal that a spreadsheet would evaluate has its first
@@ -28,26 +26,39 @@ final class TsvTableWriter {
     static void writeTable(List<String> variables, Iterator<Map<String, RdfTerm>> rows, OutputStream output) {
         AWriter writer = IO.wrapUTF8(output);
         NodeFormatter formatter = new NodeFormatterTTL();
-        writeLine(variables.stream().map(variable -> "?" + variable), writer);
-        rows.forEachRemaining(row ->
-                writeLine(variables.stream().map(variable -> formatField(row.get(variable), formatter)), writer));
+        writer.write(variables.stream().map(variable -> "?" + variable).collect(joining("\t", "", "\n")));
+        while (rows.hasNext()) {
+            Map<String, RdfTerm> row = rows.next();
+            String separator = "";
+            for (String variable : variables) {
+                writer.write(separator);
+                separator = "\t";
+                RdfTerm term = row.get(variable);
+                if (term != null) {
+                    writeTerm(term, formatter, writer);
+                }
+            }
+            writer.write("\n");
+        }
         writer.flush();
     }
 
-    private static void writeLine(Stream<String> fields, AWriter writer) {
-        writer.write(fields.collect(joining("\t", "", "\n")));
+    private static void writeTerm(RdfTerm term, NodeFormatter formatter, AWriter writer) {
+        Node node = TermEncoding.toNode(term);
+        String value = term.value();
+        if (!node.isLiteral() || value.isEmpty() || Character.isLetterOrDigit(value.charAt(0))) {
+            formatter.format(writer, node);
+        } else {
+            writer.write(formatPossibleFormula(node, formatter));
+        }
     }
 
-    private static String formatField(@Nullable RdfTerm term, NodeFormatter formatter) {
-        if (term == null) {
-            return "";
-        }
-        Node node = TermEncoding.toNode(term);
+    private static String formatPossibleFormula(Node node, NodeFormatter formatter) {
         StringWriterI buffer = new StringWriterI();
         formatter.format(buffer, node);
         String field = buffer.toString();
         // A spreadsheet removes the quotes of a field before it looks for a formula.
-        if (term.value().isEmpty() || !SpreadsheetFormulas.isFormula(field.replace("\"", ""))) {
+        if (!SpreadsheetFormulas.isFormula(field.replace("\"", ""))) {
             return field;
         }
         // The Turtle formatter also omits the quotes of some ill-formed numbers, such as -e1.
