@@ -118,4 +118,4 @@ With new seeds, 14,899 accepted queries, 466 of them resumed, broke no promise. 
 `command` of `cluster.json` in an older checkout, which lacks `bin/node.options`. Without that argument, a rollback to 4f22e27 and the upgrade passed.
 
 On separate machines, one of 535 queries in a healthy world ended partial, by one document. It arrived 3 s after a node that had been removed for packet delay
-rejoined. Its follow lists took 3 s, and its deadline was extended by only 1.1 s. Where they waited was not found.
+rejoined. Its follow lists took 3 s, and its deadline was extended by only 1.1 s. Where they waited was not found; see [fault-delay.md](fault-delay.md).

@@ -7,6 +7,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class ClusterSession implements FetchSession {
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
+    /** A slow network removes no member, so it can last indefinitely and must not suspend deadlines without bound. */
+    private static final long MAX_NETWORK_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
+
     private final long id = NEXT_ID.getAndIncrement();
     private final FetchContext context;
     private final FetchListener listener;
     private final RequestRouter router;
     private final TimeSource time;
     private final FaultDelay faultDelay = new FaultDelay();
+    private final AtomicLong networkDelayNanos = new AtomicLong();
     private final RequestTable openRequests = new RequestTable();
     private final Queue<RequestSender> senders = new ConcurrentLinkedQueue<>();
 
@@ -116,6 +121,13 @@ final class ClusterSession implements FetchSession {
         faultDelay.recordDelay(durationNanos, time.getNanos());
     }
 
+    /** Records a fault delay for a silent or slow peer connection, unless such delays have reached their limit. */
+    void recordNetworkDelay(long durationNanos) {
+        if (networkDelayNanos.get() < MAX_NETWORK_DELAY_NANOS) {
+            networkDelayNanos.addAndGet(faultDelay.recordDelay(durationNanos, time.getNanos()));
+        }
+    }
+
     void markPoolDelayed() {
         poolDelayed = true;
     }
@@ -149,6 +161,10 @@ final class ClusterSession implements FetchSession {
     boolean addSender(RequestSender sender) {
         senders.add(sender);
         return !closed;
+    }
+
+    boolean hasSender(RequestSender sender) {
+        return senders.contains(sender);
     }
 
     /** Records that {@code sender} holds {@code request}. The caller has reserved capacity, which removal releases. */

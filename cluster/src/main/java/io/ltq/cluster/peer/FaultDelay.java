@@ -12,8 +12,9 @@ final class FaultDelay {
 
     private long totalNanos;
 
-    /** Adds the {@code durationNanos} that end at {@code nowNanos}. */
-    synchronized void recordDelay(long durationNanos, long nowNanos) {
+    /** Adds the {@code durationNanos} that end at {@code nowNanos}, and returns the increase of the total. */
+    synchronized long recordDelay(long durationNanos, long nowNanos) {
+        long previousTotalNanos = totalNanos;
         long startNanos = nowNanos - durationNanos;
         long endNanos = nowNanos;
         while (!intervals.isEmpty() && intervals.getLast().endNanos() - startNanos >= 0) {
@@ -24,6 +25,7 @@ final class FaultDelay {
         }
         intervals.addLast(new Interval(startNanos, endNanos));
         totalNanos += endNanos - startNanos;
+        return totalNanos - previousTotalNanos;
     }
 
     synchronized long getTotalNanos() {

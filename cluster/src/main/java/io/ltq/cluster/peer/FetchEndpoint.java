@@ -46,7 +46,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
         server.trimHistory();
         server.reportOccupancy();
         server.reportFaultDelays();
-        sender.recordStallDelay();
+        sender.recordFaultDelays();
     }
 
     @Override

@@ -15,8 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +48,6 @@ final class RequestSender {
 
     /** Dates requests to within a tick, which saves a clock read per request. */
     private volatile long lastTickNanos;
-
-    /** While the owner stalls, the sessions with a request there. No result arrives then, so the set only grows. */
-    private volatile @Nullable Set<ClusterSession> stalledSessions;
 
     RequestSender(
             PeerConnection connection, TransportContext context, RequestRouter router, BodyDownloader bodyDownloader) {
@@ -155,14 +150,17 @@ final class RequestSender {
         }
     }
 
-    /** Counts the owner's silence as fault delay now, since a deadline may pass before the connection is closed. */
-    void recordStallDelay() {
+    /**
+     * Counts a silent or slow connection as fault delay now, since a deadline may pass before a result arrives. It applies
+     * to every session that has used the connection: if this node's network is at fault, its local requests are slow too.
+     */
+    void recordFaultDelays() {
         lastTickNanos = context.time().getNanos();
-        long stallNanos = connection.getStallNanos();
-        if (stallNanos > 0) {
-            findStalledSessions().forEach(session -> session.recordFaultDelay(stallNanos));
-        } else {
-            stalledSessions = null;
+        long delayNanos = connection.getFaultDelayNanos();
+        if (delayNanos > 0) {
+            router.getSessions().stream()
+                    .filter(session -> session.hasSender(this))
+                    .forEach(session -> session.recordNetworkDelay(delayNanos));
         }
         window.listQueuedSessions()
                 .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
@@ -188,19 +186,6 @@ final class RequestSender {
             });
         }
         window.drainQueue().forEach(router::retryRequest);
-    }
-
-    /** Scans the request tables once per stall. The set is published first, so that no concurrent request is missed. */
-    private Set<ClusterSession> findStalledSessions() {
-        Set<ClusterSession> sessions = stalledSessions;
-        if (sessions == null) {
-            sessions = ConcurrentHashMap.newKeySet();
-            stalledSessions = sessions;
-            router.getSessions().stream()
-                    .filter(session -> session.streamRequests(this).findAny().isPresent())
-                    .forEach(sessions::add);
-        }
-        return sessions;
     }
 
     private FetchResult decodeResult(ByteBuf input, @Nullable ClusterSession session) {
@@ -237,10 +222,6 @@ final class RequestSender {
     /** Must precede encoding, whose failure closes the connection and so retries only the requests that it holds. */
     private void holdRequests(List<OpenRequest> requests) {
         requests.forEach(request -> request.session.addRequest(request, this, lastTickNanos));
-        Set<ClusterSession> sessions = stalledSessions;
-        if (sessions != null) {
-            requests.forEach(request -> sessions.add(request.session));
-        }
         context.counters().addCount(PeerCounter.REQUESTS_SENT, requests.size());
     }
 

@@ -27,6 +27,9 @@ public final class Frames {
     /** Both directions, last in a batch that has room for it: the sender's monotonic clock. */
     static final byte TIMESTAMP = 32;
 
+    /** Both directions, with a heartbeat: the arrival time of the last {@link #TIMESTAMP} less its value, plus any stall. */
+    static final byte CLOCK_DIFFERENCE = 33;
+
     /** To the owner: session id, context, query hash. */
     public static final byte OPEN_SESSION = 2;
 

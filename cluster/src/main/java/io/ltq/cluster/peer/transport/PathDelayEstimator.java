@@ -3,7 +3,9 @@ package io.ltq.cluster.peer.transport;
 /**
  * Estimates for how long a peer's batches wait in socket buffers, in the network and for the reading event loop. The
  * smallest difference between the receiver's and the sender's clock is their offset plus the idle transit time, so any
- * excess over it is queueing. One thread records; any thread reads.
+ * excess over it is queueing. The differences of both directions add up to the round-trip time, since the offsets cancel.
+ *
+ * <p>Confined to one thread, except for {@link #getDelayNanos} and {@link #getRoundTripNanos}.
  */
 final class PathDelayEstimator {
     /** The minimum rises by 1 ms per second, which follows clock drift and a change to a longer route. */
@@ -13,8 +15,12 @@ final class PathDelayEstimator {
 
     private boolean hasSample;
     private long minDifferenceNanos;
+    private long lastDifferenceNanos;
     private long lastReceivedAtNanos;
+    private boolean hasPeerDifference;
+    private long peerDifferenceNanos;
     private volatile long delayNanos;
+    private volatile long roundTripNanos;
 
     /** Records a batch that was written at {@code sentAtNanos} on the peer's clock. */
     void recordBatch(long sentAtNanos, long receivedAtNanos) {
@@ -29,7 +35,29 @@ final class PathDelayEstimator {
         }
         hasSample = true;
         minDifferenceNanos = differenceNanos - excessNanos;
+        lastDifferenceNanos = differenceNanos;
         lastReceivedAtNanos = receivedAtNanos;
+        roundTripNanos = hasPeerDifference ? differenceNanos + peerDifferenceNanos : 0;
+    }
+
+    /** Records the difference that the peer observes in the opposite direction. */
+    void recordPeerDifference(long differenceNanos) {
+        hasPeerDifference = true;
+        peerDifferenceNanos = differenceNanos;
+    }
+
+    /** Returns 0 for a peer whose version reports no difference. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    boolean hasSample() {
+        return hasSample;
+    }
+
+    /** Returns the clock offset plus the last batch's transit time. */
+    long getLastDifferenceNanos() {
+        return lastDifferenceNanos;
     }
 
     long getDelayNanos() {

@@ -29,6 +29,10 @@ public final class PeerConnection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final int MAX_HELLO_BYTES = 4096;
 
+    /** A shorter round trip is ordinary queueing on a loaded node. */
+    private static final long MIN_FAULTY_ROUND_TRIP_NANOS =
+            Duration.ofMillis(200).toNanos();
+
     // Timeouts count ticks, not time, so that a pause of this process does not make its peers look silent.
     private static final int HEARTBEAT_TICKS = 2;
     private static final int STALL_TICKS = 5;
@@ -61,8 +65,14 @@ public final class PeerConnection extends ByteToMessageDecoder {
         outbound.addMessage(message, urgent);
     }
 
+    /** Returns the duration of the peer's stall or of a slow round trip, or 0 if there is neither. */
+    public long getFaultDelayNanos() {
+        long roundTripNanos = pathDelay.getRoundTripNanos();
+        return Math.max(getStallNanos(), roundTripNanos < MIN_FAULTY_ROUND_TRIP_NANOS ? 0 : roundTripNanos);
+    }
+
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
-    public long getStallNanos() {
+    private long getStallNanos() {
         int ticks = silentTickCount;
         return ticks < STALL_TICKS ? 0 : ticks * TICK_INTERVAL.toNanos();
     }
@@ -144,6 +154,8 @@ public final class PeerConnection extends ByteToMessageDecoder {
             loadReport = ByteBufUtil.getBytes(input, input.readerIndex(), payloadLength);
         } else if (type == Frames.TIMESTAMP) {
             pathDelay.recordBatch(input.readLong(), context.time().getNanos());
+        } else if (type == Frames.CLOCK_DIFFERENCE) {
+            pathDelay.recordPeerDifference(input.readLong());
         } else {
             handler.onFrame(type, input);
         }
@@ -160,6 +172,20 @@ public final class PeerConnection extends ByteToMessageDecoder {
         output.writeInt(Frames.PROTOCOL_VERSION);
         Frames.writeJson(output, context.membership().getSelf());
         Frames.endFrame(output, startIndex);
+    }
+
+    /** Both frames are one message, so that they share a packet. */
+    private void sendHeartbeat() {
+        boolean hasDifference = pathDelay.hasSample();
+        long differenceNanos = pathDelay.getLastDifferenceNanos() + getStallNanos();
+        sendMessage(
+                output -> {
+                    writeHeartbeat(output);
+                    if (hasDifference) {
+                        Frames.writeFrame(output, Frames.CLOCK_DIFFERENCE, differenceNanos);
+                    }
+                },
+                false);
     }
 
     private void writeHeartbeat(ByteBuf output) {
@@ -179,7 +205,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
             close();
         } else if (handler != null) {
             if (tickCount++ % HEARTBEAT_TICKS == 0) {
-                sendMessage(this::writeHeartbeat, false);
+                sendHeartbeat();
             }
             handler.onTick();
         }

@@ -1,0 +1,137 @@
+package io.ltq.cluster.peer.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.Membership;
+import io.ltq.engine.spi.TimeSource;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Both ends of a connection on simulated clocks, which differ by a day. */
+class PeerConnectionTest {
+    private final Endpoint executor = new Endpoint("executor", Duration.ZERO);
+    private final Endpoint owner = new Endpoint("owner", Duration.ofDays(1));
+
+    @AfterEach
+    void closeEndpoints() {
+        executor.closeChannel();
+        owner.closeChannel();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "90, 90, 0", "110, 110, 220", "450, 0, 450", "0, 450, 450", "1500, 0, 1500"})
+    void reportsConstantDelayAtBothEnds(int requestDelayMs, int resultDelayMs, int expectedMs) {
+        executor.sendDelayMs = requestDelayMs;
+        owner.sendDelayMs = resultDelayMs;
+
+        advanceTime(10_000);
+
+        assertThat(executor.getFaultDelay()).hasMillis(expectedMs);
+        assertThat(owner.getFaultDelay()).hasMillis(expectedMs);
+    }
+
+    @Test
+    void reportsDelayContinuouslyUntilItEnds() {
+        advanceTime(1000);
+        owner.sendDelayMs = 1500;
+        advanceTime(500);
+        for (int tickCount = 0; tickCount < 100; tickCount++) {
+            advanceTime(100);
+            assertThat(executor.getFaultDelay()).as("after %d ticks", tickCount).isPositive();
+        }
+
+        owner.sendDelayMs = 0;
+        advanceTime(500);
+
+        assertThat(executor.getFaultDelay()).isZero();
+        assertThat(owner.getFaultDelay()).isZero();
+    }
+
+    @Test
+    void reportsStallOfOwnMessagesWhileHeartbeatsArrive() {
+        advanceTime(1000);
+        executor.sendDelayMs = Integer.MAX_VALUE;
+
+        advanceTime(1500);
+
+        assertThat(executor.getFaultDelay()).isBetween(Duration.ofMillis(1300), Duration.ofMillis(1700));
+    }
+
+    private void advanceTime(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            executor.advanceOneMillisecond();
+            owner.advanceOneMillisecond();
+            executor.deliverBatches(owner);
+            owner.deliverBatches(executor);
+        }
+    }
+
+    private record Batch(ByteBuf bytes, long sentAtMs) {}
+
+    private static final class Endpoint implements TimeSource {
+        private final EmbeddedChannel channel = new EmbeddedChannel();
+        private final Queue<Batch> batchesInTransit = new ArrayDeque<>();
+        private final PeerConnection connection;
+        private long nowMs;
+        private int sendDelayMs;
+
+        Endpoint(String nodeId, Duration clockOffset) {
+            nowMs = clockOffset.toMillis();
+            Member self = new Member(nodeId, 1, "127.0.0.1", 1, 0, "unused");
+            Membership membership = Reflection.newProxy(Membership.class, (proxy, method, arguments) -> self);
+            PeerHandler handler = Reflection.newProxy(PeerHandler.class, (proxy, method, arguments) -> null);
+            TransportContext context =
+                    new TransportContext(membership, () -> new byte[0], new PeerCounters(), Runnable::run, this);
+            connection =
+                    new PeerConnection(channel, context, new FlushInterval(Duration.ZERO), (member, unused) -> handler);
+            channel.freezeTime();
+            channel.pipeline().addLast(connection).fireChannelActive();
+        }
+
+        Duration getFaultDelay() {
+            return Duration.ofNanos(connection.getFaultDelayNanos());
+        }
+
+        void advanceOneMillisecond() {
+            nowMs++;
+            channel.advanceTimeBy(1, MILLISECONDS);
+            channel.runScheduledPendingTasks();
+            channel.runPendingTasks();
+            while (!channel.outboundMessages().isEmpty()) {
+                batchesInTransit.add(new Batch(channel.readOutbound(), nowMs));
+            }
+        }
+
+        void deliverBatches(Endpoint receiver) {
+            while (!batchesInTransit.isEmpty()
+                    && nowMs - batchesInTransit.element().sentAtMs() >= sendDelayMs) {
+                receiver.channel.writeInbound(batchesInTransit.remove().bytes());
+            }
+        }
+
+        void closeChannel() {
+            batchesInTransit.forEach(batch -> batch.bytes().release());
+            channel.finishAndReleaseAll();
+        }
+
+        @Override
+        public long getNanos() {
+            return MILLISECONDS.toNanos(nowMs);
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return nowMs;
+        }
+    }
+}
