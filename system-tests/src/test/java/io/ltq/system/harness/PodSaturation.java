@@ -18,17 +18,19 @@ import java.util.stream.IntStream;
  * rates of these tests seldom bring a pod to its limit.
  */
 final class PodSaturation implements AutoCloseable {
-    private static final int FIRST_POD = 49_000;
-    private static final int POD_COUNT = 16;
     private static final int DOCUMENTS_PER_POD = 20;
 
+    /** One below the limit, because a permit is held back after a crash. */
+    private static final int MIN_SATURATED_WINDOW_COUNT = 9;
+
+    private final Deployment deployment;
     private final List<CompletableFuture<Integer>> clients;
     private volatile boolean isStopped;
 
     /** Starts one closed-loop client for each node, so that the demand outlasts the failure of any executor. */
     PodSaturation(Deployment deployment) {
-        List<String> seeds = IntStream.range(FIRST_POD, FIRST_POD + POD_COUNT)
-                .boxed()
+        this.deployment = deployment;
+        List<String> seeds = Deployment.WATCHED_PODS.stream()
                 .flatMap(pod -> UserQuery.listPostUrls(deployment.getWorld(), pod, DOCUMENTS_PER_POD).stream())
                 .toList();
         QueryRequest request = UserQuery.newRequestBuilder("SELECT * { ?s <urn:unused> ?o }")
@@ -63,5 +65,11 @@ final class PodSaturation implements AutoCloseable {
         assertThat(clients.stream().mapToInt(CompletableFuture::join).sum())
                 .as("the queries that saturated pods")
                 .isPositive();
+        assertThat(deployment.simulator().getReport().watchedPods()).anySatisfy((pod, figures) -> {
+            assertThat(pod).isIn(Deployment.WATCHED_PODS);
+            assertThat(figures.maxWindowCount())
+                    .as("the most requests to pod %d in a second", pod)
+                    .isGreaterThanOrEqualTo(MIN_SATURATED_WINDOW_COUNT);
+        });
     }
 }

@@ -10,7 +10,6 @@ import io.ltq.simulator.EngineSettings;
 import io.ltq.simulator.ProcessAssignment;
 import io.ltq.simulator.Simulator;
 import io.ltq.simulator.content.OriginLayout;
-import io.ltq.simulator.http.ServerSettings;
 import io.ltq.simulator.world.WorldSettings;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Commands;
@@ -69,7 +68,7 @@ public final class VirtualNetwork implements AutoCloseable {
                 .isZero();
         Simulator simulator = Simulator.start(
                 world,
-                ServerSettings.DEFAULT,
+                Deployment.SERVER_SETTINGS,
                 new ProcessAssignment(OriginLayout.ofPortRange(false, List.of(BRIDGE_ADDRESS), 9000, 16), 0, null));
         ClusterDescription description =
                 new ClusterDescription(describeNodes(nodeCount, simulator), describeCoordinators());
