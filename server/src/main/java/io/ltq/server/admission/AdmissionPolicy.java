@@ -28,6 +28,9 @@ final class AdmissionPolicy {
     /** Accepted queries of any size must end, also while others use the whole rate limit. */
     private static final double MIN_SPARE_SHARE = 0.1;
 
+    /** Throttled queries fill the rate limit up to this share. At the full limit, the others have no latency margin. */
+    private static final double MAX_FILLED_SHARE = 0.8;
+
     /** The remaining work of very large queries, in seconds of the rate limit, from which further ones are refused. */
     private static final double MAX_THROTTLED_SECONDS = 10;
 
@@ -199,7 +202,8 @@ final class AdmissionPolicy {
 
     /** Returns the documents per second that are left for this node's throttled queries. */
     synchronized double getSpareRate() {
-        return Math.max(MIN_SPARE_SHARE * getRateLimit(), getRateLimit() - unthrottledWorkRate.getRate());
+        return Math.max(
+                MIN_SPARE_SHARE * getRateLimit(), MAX_FILLED_SHARE * getRateLimit() - unthrottledWorkRate.getRate());
     }
 
     synchronized double getClusterDelaySeconds() {
