@@ -40,3 +40,30 @@ ledger. The growth of the medians, in one run each on JDK 17; the runs with G1 s
 
 About 400 queries lie between the two medians, so the short run detects a heap leak from about 30 KB per query. The
 30-minute run has the same tolerances, and so detects a twelfth of that.
+
+## It failed on a cache
+
+In CI the live heap once grew by 24.2 MB. The tolerances above came from two passing runs, and their samples already showed the cause: the
+heap rose in steps of about 30 MB, which happened to fall into the warm-up. It levelled off at 258 MB in the short run, but at 282 MB in the long one.
+
+Heap dumps attributed each step to the first follower of the hub on a node. Although the test sets `--cache-size-mib=4`, three caches had bounds of their own:
+
+| Cache | Held | For |
+| --- | --- | --- |
+| Document indexes | 18 MB, and as much again for a user whose credential had fetched the hub | Ever, unless displaced |
+| Large bodies | 9 MB | 5 minutes after the last use, and only if a later access triggered the clean-up |
+| Hot documents | The same 9 MB | Its `max-age` |
+
+Reading the hub on every node during the warm-up would have made the test pass, but left an option that does not bound the caches, and private
+indexes that never expire. So the test is unchanged: the option now bounds each cache, and unused indexes expire. With 2 GiB of heap or more, the default sizes are as before.
+
+Bounding only the first two was not enough. The median then moved by 8.2 MB as the hub entered and left the third, which a second series of dumps showed.
+
+Twelve consecutive runs at 3485a15 passed, with other load on the machine:
+
+| Growth of the median | Live heap | Direct memory | Descriptors | Disk without the journal |
+| --- | --- | --- | --- | --- |
+| Least | -0.8 MB | 0.2 MB | -10 | -1.6 MB |
+| Most | 3.4 MB | 1.7 MB | 14 | 10.8 MB |
+
+Direct memory has a step too, of one 8 MiB chunk in Netty's allocator on one node. The tolerance covers it.
