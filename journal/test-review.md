@@ -86,3 +86,15 @@ The new `AcceptQueueTest` passed ten of ten runs on two cores. Without its commi
 
 `EvaluatorPropertyTest` ran for 20,000 other seeds, with over a quarter of the group elements `EXISTS` and a fifth of the conditions `IN` or `NOT IN`.
 It found no difference from ARQ.
+
+## The tests that changed after 9fb59e6
+
+None lost strictness. `SparqlProtocolTest` and `DirectoryPodsTest` follow intended changes with exact assertions, and the rest gained cases or a parameter.
+From the code, `PodSaturation`'s new assertion could fail by chance: a short scenario can end while the handovers of the cluster's start
+still halve the permits. Its clients now run until a pod is saturated. The maximum is never reset, so it does not show that a pod was
+saturated during a fault.
+
+The running extremum agreed with ARQ and with the general plan on 6,788 queries of a wider generator, 2,715 of which used it. They had variable predicates, nested
+`EXISTS`, `BIND`, `||`, NaN and signed zeros. The invariant of `OrderedDomains` held for all triples of 1,007 boundary literals.
+
+Of 101,060 terms written as TSV, Jena could not read ten. Nine were ill-formed doubles such as `e1`, which are now quoted. The other is an IRI with a space.

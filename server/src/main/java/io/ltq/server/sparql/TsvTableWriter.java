@@ -46,7 +46,10 @@ final class TsvTableWriter {
     private static void writeTerm(RdfTerm term, NodeFormatter formatter, AWriter writer) {
         Node node = TermEncoding.toNode(term);
         String value = term.value();
-        if (!node.isLiteral() || value.isEmpty() || Character.isLetterOrDigit(value.charAt(0))) {
+        if (term.datatype() != null && (value.startsWith("e") || value.startsWith("E"))) {
+            // The Turtle formatter omits the quotes of a double without a mantissa, such as e1.
+            writer.write(NodeFmtLib.strNT(node));
+        } else if (!node.isLiteral() || value.isEmpty() || Character.isLetterOrDigit(value.charAt(0))) {
             formatter.format(writer, node);
         } else {
             writer.write(formatPossibleFormula(node, formatter));

@@ -94,6 +94,8 @@ class ResultWriterTest {
             "-5"^^<urn:type>          | "\\u002D5"^^<urn:type>
             "-e1"^^xsd:double         | "\\u002De1"^^<http://www.w3.org/2001/XMLSchema#double>
             "\\t=1\\"\\t=2\\n=3"      | "\\t=1\\"\\t=2\\n=3"
+            "e1"^^xsd:double          | "e1"^^<http://www.w3.org/2001/XMLSchema#double>
+            "E+1"^^xsd:double         | "E+1"^^<http://www.w3.org/2001/XMLSchema#double>
             "a=b"                     | "a=b"
             ""@en                     | ""@en
             "-5"                      | "-5"

@@ -6,6 +6,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.client.LtqClient;
+import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,17 +60,27 @@ final class PodSaturation implements AutoCloseable {
         return endedCount;
     }
 
+    /**
+     * Fails unless a pod reaches its limit. The clients run until then, because a short scenario can end during the
+     * handovers of the cluster's start, while pods have half of their permits.
+     */
     @Override
     public void close() {
-        isStopped = true;
+        try {
+            Conditions.waitUntil(
+                    "a watched pod has received " + MIN_SATURATED_WINDOW_COUNT + " requests in a second",
+                    this::hasSaturatedPod);
+        } finally {
+            isStopped = true;
+        }
         assertThat(clients.stream().mapToInt(CompletableFuture::join).sum())
                 .as("the queries that saturated pods")
                 .isPositive();
-        assertThat(deployment.simulator().getReport().watchedPods()).anySatisfy((pod, figures) -> {
-            assertThat(pod).isIn(Deployment.WATCHED_PODS);
-            assertThat(figures.maxWindowCount())
-                    .as("the most requests to pod %d in a second", pod)
-                    .isGreaterThanOrEqualTo(MIN_SATURATED_WINDOW_COUNT);
-        });
+    }
+
+    private boolean hasSaturatedPod() {
+        return deployment.simulator().getReport().watchedPods().entrySet().stream()
+                .filter(entry -> Deployment.WATCHED_PODS.contains(entry.getKey()))
+                .anyMatch(entry -> entry.getValue().maxWindowCount() >= MIN_SATURATED_WINDOW_COUNT);
     }
 }
