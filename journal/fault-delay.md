@@ -56,4 +56,22 @@ round waits 1.1 s, which is the extension that was seen. One response in a hundr
 
 The second delay began within 30 s of the first removal, so the removal timeout was doubled, and the onset's 2 s of silence removed nobody.
 The node's renewals then arrived regularly, but each lease had expired before it was granted. Its pods were paused for all 17 s.
-That wait was counted and every query was complete. A node could stop renewing in that state; that was not tried, because under overload it would remove members.
+That wait was counted and every query was complete. But nothing bounded it: peers saw only that a heartbeat changed, and only the node knew the round trip.
+
+| Option | Outcome |
+| --- | --- |
+| The node stops renewing after some seconds without a lease | Not built. It cannot tell its own delay from slow coordinators, so all members would stop together |
+| Start the lease at the response | Not built. Successors could no longer bound its end, which the pod limit needs |
+| The node reports late renewals in its heartbeat, and a timely peer removes it | Chosen |
+
+A renewal is late above 600 ms, the lease less the renewal interval. At 790 ms a node still gets leases, but each lasts 5 ms.
+The removal is that of a partitioned member, which assumes a fresh lease, so the pod limit does not depend on the report. Its timeout of 3 s is
+[damped](removal-damping.md) like the others. It restarts whenever the observer is late itself, or several members and over a third of all are.
+A late node does not rejoin. An older node ignores the field and never sets it.
+
+On the simulated clock (`LateRenewalTest`), members with delays of 750 ms to 3 s were still in the view after 60 s, and are now removed.
+In one run with three real nodes and other load, the node with the second delay was removed 8.3 s after its onset, with the doubled timeout.
+All 105 accepted queries were complete and verified.
+
+The nodes of that run logged 109 complete executions, and no query id ended twice. The other four had no rows, read about 300 documents and
+fit the closed loops of `PodSaturation`, whose queries are not recorded. Those are normally partial after 3 s, but a fault extends their deadline.

@@ -53,6 +53,7 @@ final class MembershipProtocol {
     private final AtomicLong rejoinCount = new AtomicLong();
     private Supplier<CompletableFuture<Void>> sendBarrier = CompletableFuture::new;
     private FailureDetector detector;
+    private LateRenewalDetector lateRenewals;
     private Phase phase = Phase.STARTING;
     private int acknowledgedLayoutVersion = -1;
     private int lastRegistrationId = NO_REGISTRATION;
@@ -67,6 +68,7 @@ final class MembershipProtocol {
         this.time = time;
         this.viewListener = viewListener;
         this.detector = new FailureDetector(joinPlanner.config(), time.getNanos());
+        this.lateRenewals = new LateRenewalDetector(joinPlanner.config(), time.getNanos());
         ClusterView placeholder = ClusterView.createEmpty("", joinPlanner.startupPolicy());
         this.authority =
                 new LeaseAuthority(new PermitTable(placeholder, joinPlanner.self(), null, leaseNanos, time.getNanos()));
@@ -135,9 +137,13 @@ final class MembershipProtocol {
         Registration self = table.getSelf();
         long startNanos = time.getNanos();
         Heartbeat heartbeat = new Heartbeat(
-                view.layout().version(), acknowledgedLayoutVersion, partitions.getUnreachableIds(view, startNanos));
+                view.layout().version(),
+                acknowledgedLayoutVersion,
+                partitions.getUnreachableIds(view, startNanos),
+                lateRenewals.isSelfLate());
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
+            lateRenewals.recordRenewal(startNanos, time.getNanos());
             if (accepted) {
                 authority.extendLease(table, startNanos + leaseNanos, time.getNanos());
             } else if (view.equals(getView())) {
@@ -155,6 +161,10 @@ final class MembershipProtocol {
         handleSuccess(store.readHeartbeats(view, createPlanner().selectMonitoredIds()), heartbeats -> {
             if (isCurrentCluster(view)) {
                 detector.recordHeartbeats(getView(), heartbeats, time.getNanos());
+                lateRenewals.recordHeartbeats(
+                        detector.getCurrentHeartbeats(),
+                        getView().listRegistrations().size(),
+                        time.getNanos());
                 Proposal removal = createPlanner().planRemoval();
                 submitProposal(removal != null ? removal : new Proposal(planOwnChanges()));
             }
@@ -165,6 +175,7 @@ final class MembershipProtocol {
         PermitTable previous = isCurrentCluster(view) ? authority.getTable() : null;
         if (previous == null) {
             detector = new FailureDetector(joinPlanner.config(), time.getNanos());
+            lateRenewals = new LateRenewalDetector(joinPlanner.config(), time.getNanos());
             acknowledgedLayoutVersion = -1;
         } else if (view.version() <= previous.getView().version()) {
             return;
@@ -228,8 +239,10 @@ final class MembershipProtocol {
                 joined.completeExceptionally(e);
             }
         }
-        // A node whose peers or event loops still do not respond would only be removed again.
+        // A node whose peers or event loops still do not respond, or whose renewals are late, would only be removed
+        // again.
         boolean recovered = acknowledgedLayoutVersion == view.layout().version()
+                && !lateRenewals.isSelfLate()
                 && partitions.getUnreachableIds(view, time.getNanos()).isEmpty();
         return phase == Phase.STOPPED || !recovered || !rejoinBackoff.allowsRejoin(time.getNanos())
                 ? view
@@ -274,7 +287,7 @@ final class MembershipProtocol {
     }
 
     private ViewPlanner createPlanner() {
-        return new ViewPlanner(authority.getTable(), detector, partitions, time.getNanos());
+        return new ViewPlanner(authority.getTable(), detector, lateRenewals, partitions, time.getNanos());
     }
 
     private ClusterView getView() {

@@ -13,7 +13,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, at one moment, what this node does about the other members. The oldest member also maintains the view. */
-record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolver partitions, long nowNanos) {
+record ViewPlanner(
+        PermitTable table,
+        FailureDetector detector,
+        LateRenewalDetector lateRenewals,
+        PartitionResolver partitions,
+        long nowNanos) {
     /** While all is well, a member reads only this many heartbeats, so that the load grows linearly with the cluster. */
     private static final int MONITORED_MEMBER_COUNT = 3;
 
@@ -36,6 +41,7 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
         Registration self = table.getSelf();
         if (self == null
                 || detector.hasOverdueMember()
+                || lateRenewals.hasLateMember()
                 || !partitions.getUnreachableIds(view, nowNanos).isEmpty()
                 || (isOldestMember() && view.awaitsAcknowledgement())) {
             return ids;
@@ -46,14 +52,18 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
                 .toList();
     }
 
-    /** Returns the removal of all silent members, else of one partitioned member, else null. */
+    /** Returns the removal of all silent members, else of one partitioned or late member, else null. */
     @Nullable
     Proposal planRemoval() {
         Proposal proposal = planSilentMemberRemoval();
         if (!proposal.removalReasons().isEmpty()) {
             return proposal;
         }
-        return table.getSelf() == null ? null : planPartitionedMemberRemoval();
+        if (table.getSelf() == null) {
+            return null;
+        }
+        Proposal partitionRemoval = planPartitionedMemberRemoval();
+        return partitionRemoval != null ? partitionRemoval : planLateMemberRemoval();
     }
 
     /** Returns the view with finished handovers completed, obsolete history dropped and new weights applied. */
@@ -92,11 +102,26 @@ record ViewPlanner(PermitTable table, FailureDetector detector, PartitionResolve
         return partitions
                 .chooseMemberToRemove(
                         view, detector.getCurrentHeartbeats(), detector.getTimeoutFactor(nowNanos), nowNanos)
-                .map(registration -> new Proposal(
-                        view.withoutMember(registration.id()),
-                        Map.of(),
-                        List.of(registration.member().nodeId() + " is partitioned from other members")))
+                .map(registration -> createRemoval(registration, "is partitioned from other members"))
                 .orElse(null);
+    }
+
+    private @Nullable Proposal planLateMemberRemoval() {
+        int timeoutFactor = detector.getTimeoutFactor(nowNanos);
+        return table.getView().listRegistrations().stream()
+                .filter(registration -> lateRenewals.hasTimedOut(registration.id(), timeoutFactor, nowNanos)
+                        && !registration.equals(table.getSelf()))
+                .findFirst()
+                .map(registration -> createRemoval(registration, "renews too slowly to keep its lease"))
+                .orElse(null);
+    }
+
+    /** Returns the removal of a member that still renews, so its successors wait for a whole lease. */
+    private Proposal createRemoval(Registration registration, String reason) {
+        return new Proposal(
+                table.getView().withoutMember(registration.id()),
+                Map.of(),
+                List.of(registration.member().nodeId() + " " + reason));
     }
 
     private boolean isOldestMember() {

@@ -123,7 +123,7 @@ final class SimulatedNode implements TimeSource {
         }
     }
 
-    private void setPacketDelay(Duration delay) {
+    void setPacketDelay(Duration delay) {
         packetDelay = delay;
         sender.setPacketDelay(delay);
     }

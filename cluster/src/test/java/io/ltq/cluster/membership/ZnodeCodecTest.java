@@ -34,6 +34,15 @@ class ZnodeCodecTest {
                 .containsExactly(10);
     }
 
+    @Test
+    void heartbeatOfVersion010IsNotLate() throws IOException {
+        byte[] znode = """
+                {"layoutVersion": 2, "acknowledgedLayoutVersion": 2, "unreachableIds": []}
+                """.getBytes(UTF_8);
+
+        assertThat(ZnodeCodec.decodeHeartbeat(znode).late()).isFalse();
+    }
+
     /** ZooKeeper refuses a znode above 1 MiB, after which no member could be added or removed. */
     @Test
     void policyUpdatesLeaveViewFarBelowZnodeLimit() {

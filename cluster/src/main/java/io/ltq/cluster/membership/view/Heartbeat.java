@@ -8,13 +8,14 @@ import java.util.Set;
  * @param layoutVersion the layout under which the lease is granted
  * @param acknowledgedLayoutVersion the member has no request in progress that it checked under an earlier layout only
  * @param unreachableIds the registrations to which the member has no connection
+ * @param late whether the member's last answered renewal took too long to keep a lease without interruption
  */
-public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds) {
+public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds, boolean late) {
     /** The heartbeat of a member that has never held a lease. */
-    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of());
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false);
 
     /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
     public Heartbeat withUnknownLayout() {
-        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds);
+        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late);
     }
 }
