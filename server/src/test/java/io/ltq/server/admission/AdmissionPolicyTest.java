@@ -211,6 +211,11 @@ class AdmissionPolicyTest {
     }
 
     @Test
+    void reservesAFifthOfTheRateLimitFromThrottledQueries() {
+        assertThat(policy.getSpareRate()).isEqualTo(0.8 * policy.getRateLimit());
+    }
+
+    @Test
     void admitsComputationAtTheRateOfTheQueryLoopAndStillAcceptsOtherQueries() {
         policy.admitQuery(new Submission("reader", 1, 50_000, 100_000));
         int admittedCount = 0;
