@@ -49,13 +49,30 @@ For the permits, a temporary change to `WorkloadModel` started one query a secon
 `FetchPriority.BULK` is the last row, except that it stops yielding at half the timeout, so that yielding costs no document.
 
 The benchmark first started each burst ten seconds after an idle gap, in which the caches had partly expired. Such a gap alone gave 1.46-1.63 for the rows
-under overload, so each burst now follows a full warm-up. [docs/performance.md](../docs/performance.md#hub-queries) has the figures for both methods.
+under overload, so each burst now follows a full warm-up. Five bursts after such a gap, at 35-40 homepages a second, gave 1.37-1.57 for the first result,
+1.52-1.62 for the rows and up to 2.7% `busy`. With G1, three gave 2.3-5.0 and 1.9-3.6.
 
 **Strict priority instead of a rate** was rejected on paper. Most of a document's cost arises at its owner once the response arrives,
 where it shares a socket with the others. Only the rate of requests controls that. The first runs left a further 20% of the limit unused; that was
 removed when the default target delay fell to 4 ms.
 
 **Hub queries cannot be much faster here.** Fifty read 2.4 million documents, and this cluster had about 50,000 a second to spare.
+
+### A fifth of the limit stays unused after all
+
+Removing that reserve was a mistake: throttled queries then held the cluster at its limit, where the others have no margin. Versions with and without it alternated
+on otherwise idle machines, in the layout of [docs/performance.md](../docs/performance.md#hub-queries). Ranges are p99 ratios over both bursts of each run.
+
+| Throttled queries fill | Bursts | Within all bounds | First result | 90% of rows | The first burst's last query ends |
+| --- | --- | --- | --- | --- | --- |
+| No hub queries, on another machine | 6 | 5 | 1.07-1.49 | 1.43-1.49 | |
+| 100% of the limit | 6 | 1 | 1.19-1.88 | 1.43-1.78 | 25-41 s |
+| 80% | 8 | 4 | 1.10-1.36 | 1.42-1.55 | 42-59 s |
+
+The gain is in the first burst, whose template is new. The second still takes the rows to 1.49-1.55, although the nodes then use only 10-13 of 20 cores. So its
+cause is probably pod permits, not CPU; that was not traced. The reserve was kept, since hub queries are rare and homepages have the bounds.
+
+One further run without the reserve is void. Its generator needed more than 8 s to start on a cold machine, and the script then stopped the cluster.
 
 ## New templates
 
