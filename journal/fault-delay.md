@@ -75,3 +75,8 @@ All 105 accepted queries were complete and verified.
 
 The nodes of that run logged 109 complete executions, and no query id ended twice. The other four had no rows, read about 300 documents and
 fit the closed loops of `PodSaturation`, whose queries are not recorded. Those are normally partial after 3 s, but a fault extends their deadline.
+
+## On separate machines
+
+At 3577955, a delay of 1.2 s began 21 s after another node's removal. The late node was removed 8.7 s after its onset. All 590 accepted queries of that run were
+complete, and the record verified. Sampled coverage was 99.89% although nothing was skipped or failed, probably because permissions change during a delayed query.
