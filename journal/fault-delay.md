@@ -79,4 +79,5 @@ fit the closed loops of `PodSaturation`, whose queries are not recorded. Those a
 ## On separate machines
 
 At 3577955, a delay of 1.2 s began 21 s after another node's removal. The late node was removed 8.7 s after its onset. All 590 accepted queries of that run were
-complete, and the record verified. Sampled coverage was 99.89% although nothing was skipped or failed, probably because permissions change during a delayed query.
+complete, and the record verified. Sampled coverage was 99.89% although nothing was skipped or failed. The likely cause is the measure: it assumes
+that a request meets the links of the second in which it was sent or of the next, and delayed packets meet later ones.
