@@ -39,7 +39,7 @@ one-way partitions, a policy change with a paused node, and a rollback of two no
 120 queries a second to an uncacheable public document and 40 to a private pod.
 At 1928db8 it passed, with 3,547 accepted queries, 78 of them cut by a fault; eleven arrivals at one pod spanned at least 1,011 ms. Other load ran on the machine.
 
-No part covers network delay, power loss, TLS toward pods, the `solid` rule, storage discovery or a full peer request window.
+No part covers network delay toward pods, power loss, TLS toward pods, the `solid` rule, storage discovery or a full peer request window.
 
 ## Result at 3d6e407
 
@@ -119,3 +119,13 @@ With new seeds, 14,899 accepted queries, 466 of them resumed, broke no promise. 
 
 On separate machines, one of 535 queries in a healthy world ended partial, by one document. It arrived 3 s after a node that had been removed for packet delay
 rejoined. Its follow lists took 3 s, and its deadline was extended by only 1.1 s. Where they waited was not found; see [fault-delay.md](fault-delay.md).
+
+## At 6f4219d
+
+One run with 20,042 accepted queries, 477 of them resumed after a fault, broke no promise. Three parts ran at a time, on 10 or 11 cores each. Eleven arrivals at one pod
+spanned at least 1,011 ms. New scenarios cover TSV escapes, hub followers with `--cache-size-mib 4`, and a rolling upgrade and rollback of all nodes and coordinators, from 4f22e27 and from b6aaae6.
+With two of four nodes upgraded, a TCP proxy delayed an upgraded node's renewals, and it was removed after 4.9 s. With all upgraded, round trips of 500 ms made
+queries with a `timeoutMs` of 1,500 take up to 7.9 s, and all were complete. A node of the old version with late renewals was not tested.
+
+A new scenario for `NOT EXISTS` with an inequality failed on 146 of 320 queries, by an error in the check. It took `<x> <= <x>` for a type error. The engine returns true,
+as 0.1.0 does, and SPARQL lets an operator extension replace an error. With that rule in the reference evaluation, all 320 recorded answers match. The scenario was not repeated.
