@@ -48,14 +48,14 @@ export type SkipReason =
   | "blocked_address"
   | "credential_withheld";
 
-export type Reason = FailureReason | SkipReason;
+export type Reason = FailureReason | SkipReason | "anonymous_copy";
 
 export type ManifestEntry = { url: string; discoveredFrom?: string } & (
-  | { outcome: "read"; sha256: string; access: "anonymous" | "credentialed"; fetchedAt: string }
+  | { outcome: "read"; sha256: string; access: "anonymous" | "credentialed"; fetchedAt: string; reason?: "anonymous_copy" }
   | { outcome: "redirected"; location: string }
   | { outcome: "denied" | "absent"; httpStatus: number }
   | { outcome: "not_rdf"; contentType?: string }
-  | { outcome: "failed"; reason: FailureReason; httpStatus?: number }
+  | { outcome: "failed"; reason: FailureReason; httpStatus?: number; detail?: string }
   | { outcome: "skipped"; reason: SkipReason }
 );
 

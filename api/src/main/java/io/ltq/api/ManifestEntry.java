@@ -13,4 +13,5 @@ public record ManifestEntry(
         @Nullable String location,
         @Nullable Integer httpStatus,
         @Nullable String contentType,
-        @Nullable Reason reason) {}
+        @Nullable Reason reason,
+        @Nullable String detail) {}

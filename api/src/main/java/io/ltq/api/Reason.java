@@ -1,6 +1,6 @@
 package io.ltq.api;
 
-/** Why a reachable URL has the outcome {@code failed} or {@code skipped}. */
+/** Why a reachable URL makes an answer partial. */
 public enum Reason implements WireNamed {
     TIMEOUT(Outcome.FAILED),
     UNREACHABLE(Outcome.FAILED),
@@ -16,7 +16,10 @@ public enum Reason implements WireNamed {
     LIMIT_REACHED(Outcome.SKIPPED),
     CANCELLED(Outcome.SKIPPED),
     BLOCKED_ADDRESS(Outcome.SKIPPED),
-    CREDENTIAL_WITHHELD(Outcome.SKIPPED);
+    CREDENTIAL_WITHHELD(Outcome.SKIPPED),
+
+    /** The pod limit left only the anonymous variant of a document that may differ for this user. */
+    ANONYMOUS_COPY(Outcome.READ);
 
     private final Outcome outcome;
 

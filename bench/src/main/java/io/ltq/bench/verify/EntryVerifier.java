@@ -130,6 +130,8 @@ final class EntryVerifier implements DocumentSource {
             case DEADLINE -> queryRange.toMillis() >= request.timeoutMs();
             // Every simulated document must be fetchable, the hub's too.
             case TOO_LARGE, BLOCKED_ADDRESS -> false;
+            // Only a document that was read has this reason.
+            case ANONYMOUS_COPY -> false;
             // These depend on other queries or on the client; they count against coverage instead.
             case POD_RATE_LIMIT, CANCELLED -> true;
             // AnswerVerifier compares this reason with the rows.

@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import com.google.common.base.Strings;
 import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
@@ -131,6 +132,7 @@ final class FetchCodec {
             Missed missed = (Missed) result;
             Frames.writeString(output.writeByte(MISSED), missed.reason().name());
             output.writeShort(missed.httpStatus());
+            Frames.writeString(output, Strings.nullToEmpty(missed.detail()));
         }
     }
 
@@ -150,7 +152,11 @@ final class FetchCodec {
             case DENIED -> new Denied(input.readShort());
             case ABSENT -> new Absent(input.readShort());
             case NOT_RDF -> new NotRdf(Frames.readString(input));
-            case MISSED -> new Missed(Reason.valueOf(Frames.readString(input)), input.readShort());
+            case MISSED ->
+                new Missed(
+                        Reason.valueOf(Frames.readString(input)),
+                        input.readShort(),
+                        Strings.emptyToNull(Frames.readString(input)));
             default -> throw new CorruptedFrameException("unknown result kind " + kind);
         };
     }
@@ -168,6 +174,7 @@ final class FetchCodec {
         output.writeLong(document.fetchedAtMillis());
         output.writeLong(document.sentAtNanos() - acceptedAtNanos);
         output.writeLong(document.sharedLifetimeNanos());
+        output.writeBoolean(document.isAnonymousCopy());
     }
 
     private Fetched readDocument(ByteBuf input, long acceptedAtNanos, @Nullable PredicateSet projection) {
@@ -182,6 +189,7 @@ final class FetchCodec {
                 input.readLong(),
                 acceptedAtNanos + input.readLong(),
                 input.readLong(),
-                projection);
+                projection,
+                input.readBoolean());
     }
 }

@@ -76,6 +76,7 @@ class ClusterFetcherTest {
                 new FetchResult.Denied(403),
                 ABSENT,
                 new FetchResult.NotRdf("image/png"),
+                new FetchResult.Missed(Reason.UNREACHABLE, 0, "connection refused"),
                 new FetchResult.Missed(Reason.HTTP_ERROR, 503))) {
             int requestId = sendRequest(session);
             Request request = ownerPods.takeRequest();

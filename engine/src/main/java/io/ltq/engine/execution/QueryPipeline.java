@@ -1,7 +1,6 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.Completeness;
-import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
@@ -155,7 +154,7 @@ final class QueryPipeline {
     QueryEnding buildEnding(long nowMillis) {
         DocumentTable documents = traversal.getDocuments();
         ExecutionSnapshot snapshot = takeSnapshot();
-        boolean isComplete = snapshot.getCount(Outcome.FAILED) + snapshot.getCount(Outcome.SKIPPED) == 0;
+        boolean isComplete = documents.getReasonCounts().isEmpty();
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
                 context.state().getRows().getSize(),

@@ -18,6 +18,10 @@ final class OutcomeCodec {
     private static final int ABSENT = 4;
     private static final int NOT_RDF = 5;
     private static final int FIRST_REASON = 6;
+    private static final int READ_ANONYMOUS_COPY = 63;
+
+    /** Added to the tag of a reason that is followed by a detail. */
+    private static final int HAS_DETAIL = 64;
 
     /** The reasons in the order of their tags, which must not depend on the enum's. New ones are appended. */
     private static final List<Reason> REASONS = List.of(
@@ -41,7 +45,8 @@ final class OutcomeCodec {
 
     void writeOutcome(DocumentOutcome outcome, ByteWriter output) {
         if (outcome instanceof DocumentOutcome.Read read) {
-            output.writeUnsigned(read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED);
+            int accessTag = read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED;
+            output.writeUnsigned(read.isAnonymousCopy() ? READ_ANONYMOUS_COPY : accessTag);
             output.writeSigned(read.fetchedAtMillis() - previousFetchedAtMillis);
             output.writeRawBytes(read.copySha256(), 0, SHA256_BYTES);
             previousFetchedAtMillis = read.fetchedAtMillis();
@@ -56,18 +61,21 @@ final class OutcomeCodec {
     DocumentOutcome readOutcome(ByteReader input) {
         int tag = input.readUnsignedInt();
         return switch (tag) {
-            case READ_ANONYMOUS, READ_CREDENTIALED -> {
+            case READ_ANONYMOUS, READ_CREDENTIALED, READ_ANONYMOUS_COPY -> {
                 previousFetchedAtMillis += input.readSigned();
-                Access access = tag == READ_ANONYMOUS ? Access.ANONYMOUS : Access.CREDENTIALED;
-                yield DocumentOutcome.Read.of(input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis);
+                Access access = tag == READ_CREDENTIALED ? Access.CREDENTIALED : Access.ANONYMOUS;
+                yield DocumentOutcome.Read.of(
+                        input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis, tag == READ_ANONYMOUS_COPY);
             }
             case REDIRECTED -> new DocumentOutcome.Redirected(input.readString());
             case DENIED -> new DocumentOutcome.Unread(Outcome.DENIED, null, input.readUnsignedInt(), null);
             case ABSENT -> new DocumentOutcome.Unread(Outcome.ABSENT, null, input.readUnsignedInt(), null);
             case NOT_RDF -> new DocumentOutcome.Unread(Outcome.NOT_RDF, null, 0, input.readString());
             default -> {
-                Reason reason = REASONS.get(tag - FIRST_REASON);
-                yield new DocumentOutcome.Unread(reason.getOutcome(), reason, input.readUnsignedInt(), null);
+                Reason reason = REASONS.get((tag & ~HAS_DETAIL) - FIRST_REASON);
+                int httpStatus = input.readUnsignedInt();
+                String detail = (tag & HAS_DETAIL) == 0 ? null : input.readString();
+                yield new DocumentOutcome.Unread(reason.getOutcome(), reason, httpStatus, null, detail);
             }
         };
     }
@@ -79,10 +87,14 @@ final class OutcomeCodec {
             return;
         }
         if (outcome.reason() != null) {
-            output.writeUnsigned((long) FIRST_REASON + REASONS.indexOf(outcome.reason()));
+            int tag = FIRST_REASON + REASONS.indexOf(outcome.reason());
+            output.writeUnsigned(outcome.detail() == null ? tag : tag | HAS_DETAIL);
         } else {
             output.writeUnsigned(outcome.kind() == Outcome.DENIED ? DENIED : ABSENT);
         }
         output.writeUnsigned(outcome.httpStatus());
+        if (outcome.detail() != null) {
+            output.writeString(outcome.detail());
+        }
     }
 }

@@ -2,7 +2,8 @@ package io.ltq.engine.record;
 
 /** The version and the item tags of the log format. A change to any layout requires a new version. */
 final class RecordFormat {
-    static final int VERSION = 1;
+    /** Version 2 only adds tags and JSON fields, so one reader decodes both. */
+    static final int VERSION = 2;
 
     static final int REQUEST = 1;
     static final int RESUME = 2;

@@ -32,7 +32,7 @@ public final class RecordReader {
     /**
      * Decodes a log or a prefix of it.
      *
-     * @throws LtqException {@code query_not_found} if there is no record, {@code unavailable} if a record has another
+     * @throws LtqException {@code query_not_found} if there is no record, {@code unavailable} if a record has a later
      *     format version, which another node may be able to read
      */
     public static LoggedQuery readRecords(List<byte[]> records) {
@@ -52,10 +52,11 @@ public final class RecordReader {
     private void readRecord(byte[] record) {
         ByteReader input = new ByteReader(record);
         int version = input.readUnsignedInt();
-        if (version != RecordFormat.VERSION) {
+        if (version < 1 || version > RecordFormat.VERSION) {
             throw new LtqException(
                     ErrorCode.UNAVAILABLE,
-                    "the query's log has format version " + version + "; this node reads " + RecordFormat.VERSION);
+                    "the query's log has format version " + version + "; this node reads up to "
+                            + RecordFormat.VERSION);
         }
         OutcomeCodec outcomeCodec = new OutcomeCodec();
         while (input.hasRemaining()) {

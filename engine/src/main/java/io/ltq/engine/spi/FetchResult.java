@@ -18,6 +18,7 @@ public sealed interface FetchResult {
      *     user, subject to that query's {@code maxAgeSeconds}; 0 if it may not
      * @param projection if present, {@code body} is not the pod's but a block of its triples with these predicates, which
      *     are those of the session's context; {@code sha256} is always that of the pod's body
+     * @param isAnonymousCopy whether this anonymous response replaces one to a credential that the pod limit prevented
      */
     record Fetched(
             byte[] body,
@@ -27,7 +28,8 @@ public sealed interface FetchResult {
             long fetchedAtMillis,
             long sentAtNanos,
             long sharedLifetimeNanos,
-            @Nullable PredicateSet projection)
+            @Nullable PredicateSet projection,
+            boolean isAnonymousCopy)
             implements FetchResult {
         /** Creates a result with the pod's body. */
         public Fetched(
@@ -38,7 +40,7 @@ public sealed interface FetchResult {
                 long fetchedAtMillis,
                 long sentAtNanos,
                 long sharedLifetimeNanos) {
-            this(body, contentType, sha256, access, fetchedAtMillis, sentAtNanos, sharedLifetimeNanos, null);
+            this(body, contentType, sha256, access, fetchedAtMillis, sentAtNanos, sharedLifetimeNanos, null, false);
         }
 
         /** Returns this document, found at {@code url}, as a block of triples if {@code writer} can write one. */
@@ -58,7 +60,13 @@ public sealed interface FetchResult {
                     fetchedAtMillis,
                     sentAtNanos,
                     sharedLifetimeNanos,
-                    newProjection);
+                    newProjection,
+                    isAnonymousCopy);
+        }
+
+        /** Returns this document as a copy for one query, which no cache may share. */
+        public Fetched asAnonymousCopy() {
+            return new Fetched(body, contentType, sha256, access, fetchedAtMillis, sentAtNanos, 0, projection, true);
         }
     }
 
@@ -74,6 +82,15 @@ public sealed interface FetchResult {
     /** A successful response of a media type that is not RDF. */
     record NotRdf(String contentType) implements FetchResult {}
 
-    /** The request failed or was skipped, as {@code reason} says; {@code httpStatus} is 0 without a response. */
-    record Missed(Reason reason, int httpStatus) implements FetchResult {}
+    /**
+     * The request failed or was skipped, as {@code reason} says.
+     *
+     * @param httpStatus 0 without a response
+     * @param detail the cause of a failure, for the query's user
+     */
+    record Missed(Reason reason, int httpStatus, @Nullable String detail) implements FetchResult {
+        public Missed(Reason reason, int httpStatus) {
+            this(reason, httpStatus, null);
+        }
+    }
 }

@@ -21,13 +21,18 @@ class RecordFormatTest {
     @Test
     void encodesEveryOutcomeAndReason() {
         List<DocumentOutcome> outcomes = new ArrayList<>(List.of(
-                DocumentOutcome.Read.of(new byte[32], Access.ANONYMOUS, 1_800_000_000_000L),
-                DocumentOutcome.Read.of("h".repeat(32).getBytes(UTF_8), Access.CREDENTIALED, 1_799_999_940_000L),
+                DocumentOutcome.Read.of(new byte[32], Access.ANONYMOUS, 1_800_000_000_000L, false),
+                DocumentOutcome.Read.of(new byte[32], Access.ANONYMOUS, 1_800_000_000_001L, true),
+                DocumentOutcome.ofFailure(Reason.PARSE_ERROR, "line 3: expected '.'"),
+                DocumentOutcome.Read.of("h".repeat(32).getBytes(UTF_8), Access.CREDENTIALED, 1_799_999_940_000L, false),
                 new DocumentOutcome.Redirected("https://pods.test/é"),
                 new DocumentOutcome.Unread(Outcome.DENIED, null, 403, null),
                 new DocumentOutcome.Unread(Outcome.ABSENT, null, 410, null),
                 new DocumentOutcome.Unread(Outcome.NOT_RDF, null, 0, "image/png")));
-        Arrays.stream(Reason.values()).map(DocumentOutcome::ofReason).forEach(outcomes::add);
+        Arrays.stream(Reason.values())
+                .filter(reason -> reason.getOutcome() != Outcome.READ)
+                .map(DocumentOutcome::ofReason)
+                .forEach(outcomes::add);
         ByteWriter output = new ByteWriter();
         OutcomeCodec encoder = new OutcomeCodec();
         outcomes.forEach(outcome -> encoder.writeOutcome(outcome, output));
@@ -47,13 +52,13 @@ class RecordFormatTest {
         RecordWriter writer = new RecordWriter(dictionary);
         writer.writeRow(300, terms, new int[] {terms[0]});
         assertThat(HexFormat.of().formatHex(writer.takeRecord()))
-                .isEqualTo("01" + "03" + "ac02" + "03" + "030003753a61" + "00" + "05020162" + "01" + "02");
+                .isEqualTo("02" + "03" + "ac02" + "03" + "030003753a61" + "00" + "05020162" + "01" + "02");
     }
 
     @Test
     void refusesUnknownVersion() {
-        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {2, 1})))
+        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {3, 1})))
                 .isInstanceOf(LtqException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.ObjIntConsumer;
  * fields, so a release can add either without changing {@link #PROTOCOL_VERSION}.
  */
 public final class Frames {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
 
     /** The size of a frame's length and type. */
     public static final int HEADER_BYTES = Integer.BYTES + 1;

@@ -10,9 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
  * by the triples. Confined to the query's thread.
  */
 final class ContentArena {
-    /** Five longs and the access. */
+    /** Five longs and the access with its flag. */
     private static final int OUTCOME_LENGTH = 11;
 
+    private static final int ANONYMOUS_COPY_FLAG = 1 << 8;
     private static final int MAX_CHUNK_LENGTH = 8192;
     private static final Access[] ACCESSES = Access.values();
 
@@ -28,8 +29,9 @@ final class ContentArena {
                 readLong(content, offset + 2),
                 readLong(content, offset + 4),
                 readLong(content, offset + 6),
-                ACCESSES[content[offset + 8]],
-                readLong(content, offset + 9));
+                ACCESSES[content[offset + 8] & ~ANONYMOUS_COPY_FLAG],
+                readLong(content, offset + 9),
+                (content[offset + 8] & ANONYMOUS_COPY_FLAG) != 0);
     }
 
     void storeContent(Document document, Read outcome, int[] triples) {
@@ -42,7 +44,7 @@ final class ContentArena {
         appendLong(outcome.hash1());
         appendLong(outcome.hash2());
         appendLong(outcome.hash3());
-        chunk[size++] = outcome.access().ordinal();
+        chunk[size++] = outcome.access().ordinal() | (outcome.isAnonymousCopy() ? ANONYMOUS_COPY_FLAG : 0);
         appendLong(outcome.fetchedAtMillis());
         System.arraycopy(triples, 0, chunk, size, triples.length);
         document.content = chunk;

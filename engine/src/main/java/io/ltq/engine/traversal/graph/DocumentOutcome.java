@@ -10,14 +10,33 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DocumentOutcome {
     Outcome kind();
 
+    /** Returns why this outcome makes the answer partial, or null if it does not. */
+    default @Nullable Reason reason() {
+        return null;
+    }
+
     /** A document whose triples all count. Its SHA-256 is stored inline, which saves the collector an object. */
-    record Read(long hash0, long hash1, long hash2, long hash3, Access access, long fetchedAtMillis)
+    record Read(
+            long hash0,
+            long hash1,
+            long hash2,
+            long hash3,
+            Access access,
+            long fetchedAtMillis,
+            boolean isAnonymousCopy)
             implements DocumentOutcome {
         public static final int SHA256_BYTES = 32;
 
-        public static Read of(byte[] sha256, Access access, long fetchedAtMillis) {
+        public static Read of(byte[] sha256, Access access, long fetchedAtMillis, boolean isAnonymousCopy) {
             ByteBuffer hash = ByteBuffer.wrap(sha256);
-            return new Read(hash.getLong(), hash.getLong(), hash.getLong(), hash.getLong(), access, fetchedAtMillis);
+            return new Read(
+                    hash.getLong(),
+                    hash.getLong(),
+                    hash.getLong(),
+                    hash.getLong(),
+                    access,
+                    fetchedAtMillis,
+                    isAnonymousCopy);
         }
 
         public byte[] copySha256() {
@@ -32,6 +51,11 @@ public sealed interface DocumentOutcome {
         @Override
         public Outcome kind() {
             return Outcome.READ;
+        }
+
+        @Override
+        public @Nullable Reason reason() {
+            return isAnonymousCopy ? Reason.ANONYMOUS_COPY : null;
         }
     }
 
@@ -48,9 +72,19 @@ public sealed interface DocumentOutcome {
             Outcome kind,
             @Nullable Reason reason,
             int httpStatus,
-            @Nullable String contentType) implements DocumentOutcome {}
+            @Nullable String contentType,
+            @Nullable String detail)
+            implements DocumentOutcome {
+        public Unread(Outcome kind, @Nullable Reason reason, int httpStatus, @Nullable String contentType) {
+            this(kind, reason, httpStatus, contentType, null);
+        }
+    }
 
     static DocumentOutcome ofReason(Reason reason) {
         return new Unread(reason.getOutcome(), reason, 0, null);
+    }
+
+    static DocumentOutcome ofFailure(Reason reason, String detail) {
+        return new Unread(reason.getOutcome(), reason, 0, null, detail);
     }
 }

@@ -93,10 +93,11 @@ public final class DocumentTable {
             document.unreadOutcome = outcome;
         }
         outcomeCounts[outcome.kind().ordinal()]++;
-        if (!(outcome instanceof DocumentOutcome.Unread unread)) {
+        if (!(outcome instanceof DocumentOutcome.Unread)) {
             contentBytes += OUTCOME_BYTES + (long) Integer.BYTES * triples.length;
-        } else if (unread.reason() != null) {
-            reasonCounts[unread.reason().ordinal()]++;
+        }
+        if (outcome.reason() != null) {
+            reasonCounts[outcome.reason().ordinal()]++;
         }
     }
 

@@ -215,8 +215,8 @@ public final class DocumentLoader {
     }
 
     private void parseDocument(int documentIndex, FetchResult.Fetched fetched) {
-        DocumentOutcome.Read outcome =
-                DocumentOutcome.Read.of(fetched.sha256(), fetched.access(), fetched.fetchedAtMillis());
+        DocumentOutcome.Read outcome = DocumentOutcome.Read.of(
+                fetched.sha256(), fetched.access(), fetched.fetchedAtMillis(), fetched.isAnonymousCopy());
         if (fetched.projection() != null) {
             parser.addBlock(documentIndex, urlTermsByDocumentIndex[documentIndex], fetched.body(), outcome);
             return;
@@ -296,6 +296,7 @@ public final class DocumentLoader {
             return new DocumentOutcome.Unread(Outcome.NOT_RDF, null, 0, notRdf.contentType());
         }
         FetchResult.Missed missed = (FetchResult.Missed) result;
-        return new DocumentOutcome.Unread(missed.reason().getOutcome(), missed.reason(), missed.httpStatus(), null);
+        return new DocumentOutcome.Unread(
+                missed.reason().getOutcome(), missed.reason(), missed.httpStatus(), null, missed.detail());
     }
 }
