@@ -13,7 +13,7 @@ export function createJavaCommand(mainClass, ...args) {
 
 export function createLtqCommand(origins, podPaths, http2Origins = []) {
   const podPatterns = origins.flatMap((origin) => podPaths.map((path) => origin + path));
-  const policy = { podPatterns, allowedOrigins: origins, bearerOrigins: origins, http2Origins };
+  const policy = { podPatterns, allowedOrigins: origins, bearerOrigins: origins, uniformOrigins: origins, http2Origins };
   return createJavaCommand("LtqRunner", JSON.stringify({ ...policy, allowedOriginsOnly: true }));
 }
 

@@ -76,7 +76,8 @@ public final class InterfaceTimings {
 
     private static EmbeddedEngine createEngine(EngineSettings pods) {
         return new EmbeddedEngine(new FetchPolicy(
-                pods.podPatterns(), pods.allowedOrigins(), pods.bearerOrigins(), pods.http2Origins(), true));
+                pods.podPatterns(), pods.allowedOrigins(), pods.bearerOrigins(), pods.http2Origins(), true)
+                .withUniformOrigins(pods.getUniformOrigins()));
     }
 
     private void printTimings(EmbeddedEngine engine) throws Exception {

@@ -135,11 +135,12 @@ class EmbeddedEngineTest {
     private static EmbeddedEngine createEngine(Simulator pods) {
         EngineSettings settings = pods.getEngineSettings();
         return new EmbeddedEngine(new FetchPolicy(
-                settings.podPatterns(),
-                settings.allowedOrigins(),
-                settings.bearerOrigins(),
-                settings.http2Origins(),
-                true));
+                        settings.podPatterns(),
+                        settings.allowedOrigins(),
+                        settings.bearerOrigins(),
+                        settings.http2Origins(),
+                        true)
+                .withUniformOrigins(settings.getUniformOrigins()));
     }
 
     private static QueryRequest.Builder newRequestBuilder(String sparql) {

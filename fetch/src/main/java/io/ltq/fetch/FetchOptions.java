@@ -48,6 +48,14 @@ public final class FetchOptions {
     private List<String> bearerOrigins = new ArrayList<>();
 
     @Option(
+            names = "--uniform-origin",
+            split = ",",
+            paramLabel = "ORIGIN",
+            description =
+                    "Origin at which a public document is the same for every reader, so that one anonymous request can serve all users.")
+    private List<String> uniformOrigins = new ArrayList<>();
+
+    @Option(
             names = "--http2-origin",
             split = ",",
             paramLabel = "ORIGIN",
@@ -117,7 +125,8 @@ public final class FetchOptions {
                 List.copyOf(bearerOrigins),
                 List.copyOf(http2Origins),
                 allowedOriginsOnly,
-                shardsPerOrigin);
+                shardsPerOrigin,
+                List.copyOf(uniformOrigins));
         try {
             return PodLocator.of(policy).getPolicy();
         } catch (IllegalArgumentException e) {

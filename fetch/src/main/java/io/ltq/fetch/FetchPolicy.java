@@ -1,5 +1,7 @@
 package io.ltq.fetch;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 
 /**
@@ -14,6 +16,7 @@ import java.util.List;
  *     node then talks to few origins and sends far fewer packets. It is off by default because it balances nodes only
  *     if the named origins are about equally busy; turn it on for such origins from about 20 nodes. See
  *     journal/origin-affinity.md
+ * @param uniformOrigins origins at which a public document is the same for every reader
  */
 public record FetchPolicy(
         List<String> podPatterns,
@@ -21,7 +24,24 @@ public record FetchPolicy(
         List<String> bearerOrigins,
         List<String> http2Origins,
         boolean allowedOriginsOnly,
-        int shardsPerOrigin) {
+        int shardsPerOrigin,
+        List<String> uniformOrigins) {
+    /** A policy that an earlier release stored has no {@code uniformOrigins}. */
+    public FetchPolicy {
+        uniformOrigins = requireNonNullElse(uniformOrigins, List.of());
+    }
+
+    /** Creates a policy without uniform origins. */
+    public FetchPolicy(
+            List<String> podPatterns,
+            List<String> allowedOrigins,
+            List<String> bearerOrigins,
+            List<String> http2Origins,
+            boolean allowedOriginsOnly,
+            int shardsPerOrigin) {
+        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, shardsPerOrigin, List.of());
+    }
+
     /** Creates a policy under which all nodes share every origin's pods. */
     public FetchPolicy(
             List<String> podPatterns,
@@ -30,6 +50,11 @@ public record FetchPolicy(
             List<String> http2Origins,
             boolean allowedOriginsOnly) {
         this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, 0);
+    }
+
+    public FetchPolicy withUniformOrigins(List<String> origins) {
+        return new FetchPolicy(
+                podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, shardsPerOrigin, origins);
     }
 
     /** Returns whether every URL has the same pod and shard under {@code other}. */

@@ -38,6 +38,11 @@ public record EngineSettings(
                 caFile);
     }
 
+    /** Returns all pods' origins: a simulated public document is the same for every reader. */
+    public List<String> getUniformOrigins() {
+        return bearerOrigins;
+    }
+
     /** Returns settings with which an engine uses HTTP/1.1 toward plain HTTP origins. */
     public EngineSettings withoutHttp2() {
         return new EngineSettings(podPatterns, allowedOrigins, bearerOrigins, List.of(), issuer, caFile);
@@ -70,6 +75,7 @@ public record EngineSettings(
         values.put("pod-pattern", podPatterns);
         values.put("allow-origin", allowedOrigins);
         values.put("bearer-origin", bearerOrigins);
+        values.put("uniform-origin", getUniformOrigins());
         values.put("http2-origin", http2Origins);
         values.values().removeIf(List::isEmpty);
         return values;

@@ -13,7 +13,8 @@ public sealed interface FetchResult {
      * A whole body of an RDF media type, after content decoding. The arrays are shared and never modified.
      *
      * @param fetchedAtMillis the wall-clock time at which the request was sent
-     * @param sentAtNanos a time on this process's monotonic clock that is not after the request was sent
+     * @param sentAtNanos the time on this process's monotonic clock from which its age counts: not after the request
+     *     that brought the body was sent, and earlier by the response's Age
      * @param sharedLifetimeNanos for how long after {@code sentAtNanos} this response may serve any query of any
      *     user, subject to that query's {@code maxAgeSeconds}; 0 if it may not
      * @param projection if present, {@code body} is not the pod's but a block of its triples with these predicates, which

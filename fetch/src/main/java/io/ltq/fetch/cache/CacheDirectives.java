@@ -2,6 +2,7 @@ package io.ltq.fetch.cache;
 
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
+import io.ltq.fetch.pod.OriginRules;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -13,13 +14,22 @@ import org.jspecify.annotations.Nullable;
  * What a response's header fields permit.
  *
  * @param fields the fields from which the other components are derived
- * @param lifetimeSeconds for how long after its request was sent the response is fresh
+ * @param lifetimeSeconds for how long after its request was sent the response is fresh; its Age is subtracted
  * @param storable whether it may be kept after the requests that wait for it are served
- * @param shareable whether, as an anonymous 200, it may stand in for a request with a credential
+ * @param sharing where, as an anonymous 200, it may stand in for a request with a credential
  * @param declaredPublic whether the server says that anyone may read the document
  */
 public record CacheDirectives(
-        Fields fields, int lifetimeSeconds, boolean storable, boolean shareable, boolean declaredPublic) {
+        Fields fields, int lifetimeSeconds, boolean storable, Sharing sharing, boolean declaredPublic) {
+
+    /** That anyone may read a document does not imply that everyone gets the same triples. */
+    public enum Sharing {
+        NEVER,
+        AT_UNIFORM_ORIGIN,
+        /** HTTP allows it. */
+        ALWAYS
+    }
+
     private static final Pattern PUBLIC_READ = Pattern.compile(
             "(?:^|,)\\s*+public\\s*+=\\s*+\"[\\w\\s]{0,64}?\\bread\\b[\\w\\s]*+\"", Pattern.CASE_INSENSITIVE);
 
@@ -55,21 +65,34 @@ public record CacheDirectives(
         }
     }
 
+    /** Returns whether an anonymous 200 from an origin with {@code rules} may stand in for a request with a credential. */
+    public boolean isShareable(OriginRules rules) {
+        return sharing == Sharing.ALWAYS || (sharing == Sharing.AT_UNIFORM_ORIGIN && rules.uniform());
+    }
+
     static CacheDirectives parse(Fields fields) {
         Map<String, Integer> control = parseList(fields.cacheControl());
         Map<String, Integer> vary = parseList(fields.vary());
         boolean publicRead = fields.wacAllow() != null
                 && PUBLIC_READ.matcher(fields.wacAllow()).find();
         boolean storable = !control.containsKey("no-store") && !vary.containsKey("*");
-        boolean shareable =
-                storable && !control.containsKey("private") && (publicRead || !vary.containsKey("authorization"));
+        boolean reusable = storable && !control.containsKey("no-cache");
         int maxAge = control.getOrDefault("max-age", control.getOrDefault("s-maxage", 0));
         int lifetime = Math.max(0, Math.min(maxAge, control.getOrDefault("s-maxage", maxAge))) - fields.ageSeconds();
+        boolean variesByCredential = vary.containsKey("authorization") || vary.containsKey("dpop");
+        Sharing sharing;
+        if (!storable || control.containsKey("private") || (variesByCredential && !publicRead)) {
+            sharing = Sharing.NEVER;
+        } else if (reusable && !variesByCredential && (lifetime > 0 || control.containsKey("public"))) {
+            sharing = Sharing.ALWAYS;
+        } else {
+            sharing = Sharing.AT_UNIFORM_ORIGIN;
+        }
         return new CacheDirectives(
                 fields,
-                storable && !control.containsKey("no-cache") ? Math.max(0, lifetime) : 0,
+                reusable ? Math.max(0, lifetime) : 0,
                 storable,
-                shareable,
+                sharing,
                 publicRead || control.containsKey("public"));
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.pod.OriginRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -13,31 +14,53 @@ import org.jspecify.annotations.Nullable;
  * coalescing or from the cache, passes {@link #canServe}. Immutable.
  *
  * @param scope the credential that the request carried
+ * @param rules those of the origin when the request was sent
  * @param sentAtNanos when the request was sent, on the process's monotonic clock
+ * @param transferredAtNanos when the request was sent that brought the body; earlier than {@code sentAtNanos} after a 304
  */
 public record PodResponse(
         FetchResult result,
         CredentialScope scope,
+        OriginRules rules,
         int status,
         @Nullable CharSequence entityTag,
         CacheDirectives directives,
-        long sentAtNanos) {
+        long sentAtNanos,
+        long transferredAtNanos) {
+
     /** Returns whether this response may answer a request that {@code context} would send under {@code requestScope}. */
     public boolean canServe(CredentialScope requestScope, FetchContext context, long nowNanos) {
         if (!scope.equals(requestScope) && !canStandIn()) {
             return false;
         }
-        long maxAgeNanos = SECONDS.toNanos(Math.min(directives.lifetimeSeconds(), context.maxAgeSeconds()));
-        return sentAtNanos - context.acceptedAtNanos() >= 0 || nowNanos - sentAtNanos < maxAgeNanos;
+        if (sentAtNanos - context.acceptedAtNanos() >= 0) {
+            return transferredAtNanos == sentAtNanos || canRevalidate(context, sentAtNanos);
+        }
+        return nowNanos - sentAtNanos < SECONDS.toNanos(directives.lifetimeSeconds())
+                && nowNanos - getAgeOriginNanos(directives, sentAtNanos, transferredAtNanos)
+                        < SECONDS.toNanos(context.maxAgeSeconds());
     }
 
     /** Returns whether this is an anonymous response that may replace a request with any credential. */
     public boolean canStandIn() {
-        return canStandIn(scope, status, directives);
+        return canStandIn(scope, rules, status, directives);
     }
 
-    static boolean canStandIn(CredentialScope scope, int status, CacheDirectives directives) {
-        return directives.shareable() && status == HttpResponseStatus.OK.code() && scope.isAnonymous();
+    static boolean canStandIn(CredentialScope scope, OriginRules rules, int status, CacheDirectives directives) {
+        return status == HttpResponseStatus.OK.code() && scope.isAnonymous() && directives.isShareable(rules);
+    }
+
+    /** Returns the time from which {@code maxAgeSeconds} counts. */
+    static long getAgeOriginNanos(CacheDirectives directives, long sentAtNanos, long transferredAtNanos) {
+        return sentAtNanos
+                - Math.max(
+                        sentAtNanos - transferredAtNanos,
+                        SECONDS.toNanos(directives.fields().ageSeconds()));
+    }
+
+    /** Servers keep entity tags across edits, so a 304 extends the use of a body only up to {@code maxAgeSeconds}. */
+    public boolean canRevalidate(FetchContext context, long nowNanos) {
+        return nowNanos - transferredAtNanos < SECONDS.toNanos(context.maxAgeSeconds());
     }
 
     /** Returns the entity tag with which the body can be revalidated, if it has one that is safe to send back. */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Expiry;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,10 @@ public final class ResponseCache {
                 .build();
     }
 
-    /** Returns the latest stored response, which may be stale. */
-    public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope) {
-        return responses.getIfPresent(new Key(url.text(), scope));
+    /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
+    public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
+        PodResponse response = responses.getIfPresent(new Key(url.text(), scope));
+        return response != null && response.rules().uniform() == rules.uniform() ? response : null;
     }
 
     public void storeResponse(DocumentUrl url, PodResponse response) {

@@ -14,6 +14,7 @@ import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,10 +29,15 @@ public final class ResponseInterpreter {
     private static final int MAX_CONTENT_TYPE_LENGTH = 256;
 
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
-    public record SentRequest(DocumentUrl url, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
+    public record SentRequest(
+            DocumentUrl url, OriginRules rules, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
 
     private record Metadata(
-            int status, String contentType, @Nullable CharSequence entityTag, CacheDirectives.Fields fields) {}
+            int status,
+            String contentType,
+            @Nullable CharSequence entityTag,
+            CacheDirectives.Fields fields,
+            long transferredAtNanos) {}
 
     private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
     private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
@@ -57,7 +63,8 @@ public final class ResponseInterpreter {
                         head.getStatus(),
                         getContentType(head),
                         head.getRawField(Field.ETAG),
-                        CacheDirectives.Fields.of(head)));
+                        CacheDirectives.Fields.of(head),
+                        request.sentAtNanos()));
     }
 
     /** Interprets any other response. {@code revalidated} is the stored response whose entity tag the request had. */
@@ -70,7 +77,8 @@ public final class ResponseInterpreter {
                     revalidated.status(),
                     stored.contentType(),
                     entityTag == null ? revalidated.entityTag() : entityTag,
-                    revalidated.directives().fields().mergeWith(fields));
+                    revalidated.directives().fields().mergeWith(fields),
+                    revalidated.transferredAtNanos());
             return createDocument(request, new Body(stored.body(), stored.sha256()), metadata);
         }
         FetchResult result = switch (status) {
@@ -84,7 +92,15 @@ public final class ResponseInterpreter {
             case 404, 410 -> new FetchResult.Absent(status);
             default -> new FetchResult.Missed(Reason.HTTP_ERROR, status);
         };
-        return new PodResponse(result, request.scope(), status, null, getDirectives(fields), request.sentAtNanos());
+        return new PodResponse(
+                result,
+                request.scope(),
+                request.rules(),
+                status,
+                null,
+                getDirectives(fields),
+                request.sentAtNanos(),
+                request.sentAtNanos());
     }
 
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
@@ -106,17 +122,27 @@ public final class ResponseInterpreter {
 
     private PodResponse createDocument(SentRequest request, Body body, Metadata metadata) {
         CacheDirectives directives = getDirectives(metadata.fields());
-        boolean shared = PodResponse.canStandIn(request.scope(), metadata.status(), directives);
+        boolean shared = PodResponse.canStandIn(request.scope(), request.rules(), metadata.status(), directives)
+                && directives.lifetimeSeconds() > 0;
+        long ageOriginNanos =
+                PodResponse.getAgeOriginNanos(directives, request.sentAtNanos(), metadata.transferredAtNanos());
         FetchResult result = new FetchResult.Fetched(
                 body.bytes(),
                 metadata.contentType(),
                 body.sha256(),
                 request.scope().isAnonymous() ? Access.ANONYMOUS : Access.CREDENTIALED,
                 request.sentAtMillis(),
-                request.sentAtNanos(),
-                shared ? SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
+                ageOriginNanos,
+                shared ? request.sentAtNanos() - ageOriginNanos + SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
         return new PodResponse(
-                result, request.scope(), metadata.status(), metadata.entityTag(), directives, request.sentAtNanos());
+                result,
+                request.scope(),
+                request.rules(),
+                metadata.status(),
+                metadata.entityTag(),
+                directives,
+                request.sentAtNanos(),
+                metadata.transferredAtNanos());
     }
 
     private CacheDirectives getDirectives(CacheDirectives.Fields fields) {

@@ -108,7 +108,7 @@ public final class UrlHistory {
                 setVisibility(slot, response.canStandIn() ? Visibility.PUBLIC : Visibility.RESTRICTED);
             }
         } else if (directives.declaredPublic()
-                && directives.shareable()
+                && directives.isShareable(response.rules())
                 && response.result() instanceof FetchResult.Fetched
                 && (previous != Visibility.RESTRICTED || getAgeMillis(slot + VISIBILITY_TIME) > REPETITION_WINDOW_MS)) {
             setVisibility(slot, Visibility.PUBLIC);

@@ -7,6 +7,7 @@ package io.ltq.fetch.pod;
  * @param blocked whether the origin is refused whatever its address
  * @param allowed whether the origin is exempt from the address guard
  * @param acceptsBearer whether a bearer token may be sent to it
+ * @param uniform whether its public documents are the same for every reader
  * @param http2PriorKnowledge whether a plain connection to it starts with the HTTP/2 preface
  * @param named whether a pod pattern names it without a wildcard
  */
@@ -15,5 +16,6 @@ public record OriginRules(
         boolean blocked,
         boolean allowed,
         boolean acceptsBearer,
+        boolean uniform,
         boolean http2PriorKnowledge,
         boolean named) {}

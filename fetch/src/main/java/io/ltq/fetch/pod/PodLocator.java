@@ -26,6 +26,7 @@ public final class PodLocator {
     private final FetchPolicy policy;
     private final OriginSet allowedOrigins;
     private final OriginSet bearerOrigins;
+    private final OriginSet uniformOrigins;
     private final OriginSet http2Origins;
     private final Map<String, NamedOrigin> namedOrigins = new HashMap<>();
     private final List<UrlPattern> wildcardHostPatterns;
@@ -34,6 +35,7 @@ public final class PodLocator {
         this.policy = policy;
         allowedOrigins = new OriginSet(policy.allowedOrigins(), "--allow-origin");
         bearerOrigins = new OriginSet(policy.bearerOrigins(), "--bearer-origin");
+        uniformOrigins = new OriginSet(policy.uniformOrigins(), "--uniform-origin");
         http2Origins = new OriginSet(policy.http2Origins(), "--http2-origin");
         // Of two patterns that match, the one with more path segments applies, whatever their order in the policy.
         List<UrlPattern> patterns = policy.podPatterns().stream()
@@ -124,7 +126,13 @@ public final class PodLocator {
         boolean allowed = allowedOrigins.contains(origin);
         boolean blocked = !allowed && (policy.allowedOriginsOnly() || !origin.startsWith("https:"));
         return new OriginRules(
-                origin, blocked, allowed, bearerOrigins.contains(origin), http2Origins.contains(origin), named);
+                origin,
+                blocked,
+                allowed,
+                bearerOrigins.contains(origin),
+                uniformOrigins.contains(origin),
+                http2Origins.contains(origin),
+                named);
     }
 
     /**

@@ -79,7 +79,7 @@ final class CacheRefresher {
     void recordUse(Waiter waiter, PodResponse response) {
         CacheDirectives directives = response.directives();
         if (!(response.result() instanceof FetchResult.Fetched fetched)
-                || !(response.canStandIn() || (directives.declaredPublic() && directives.shareable()))
+                || !(response.canStandIn() || (directives.declaredPublic() && directives.isShareable(response.rules())))
                 || SECONDS.toNanos(directives.lifetimeSeconds()) < MIN_LIFETIME_NANOS) {
             return;
         }
@@ -118,10 +118,13 @@ final class CacheRefresher {
 
     /** A response to a credential has no shared lifetime, so its anonymous version is due at once. */
     private void scheduleRefresh(Entry entry, FetchResult.Fetched fetched) {
-        long ageNanos = scheduler.clock.getMonotonicNanos() - fetched.sentAtNanos();
-        long remainingNanos = Math.min(fetched.sharedLifetimeNanos(), MAX_LIFETIME_NANOS) - ageNanos;
-        entry.dueNanos = scheduler.clock.getNanos() + remainingNanos - LEAD_TIME_NANOS;
+        entry.dueNanos = scheduler.clock.getNanos() + getRemainingNanos(fetched) - LEAD_TIME_NANOS;
         scheduledEntries.add(entry);
+    }
+
+    private long getRemainingNanos(FetchResult.Fetched fetched) {
+        long ageNanos = scheduler.clock.getMonotonicNanos() - fetched.sentAtNanos();
+        return Math.min(fetched.sharedLifetimeNanos(), MAX_LIFETIME_NANOS) - ageNanos;
     }
 
     private void startRefresh(Entry entry) {
@@ -145,7 +148,7 @@ final class CacheRefresher {
     }
 
     private void finishRefresh(Entry entry, FetchResult result) {
-        if (result instanceof FetchResult.Fetched fetched && fetched.sharedLifetimeNanos() >= MIN_LIFETIME_NANOS) {
+        if (result instanceof FetchResult.Fetched fetched && getRemainingNanos(fetched) >= MIN_LIFETIME_NANOS / 2) {
             scheduleRefresh(entry, fetched);
         } else {
             removeEntry(entry);

@@ -46,13 +46,13 @@ final class PodExchange implements Exchange {
         pod = request.pod;
         startNanos = scheduler.clock.getNanos();
         List<HeaderField> fields = request.token == null ? List.of() : request.token.createHeaderFields(request.url);
-        String validator = request.stored == null ? null : request.stored.findValidator();
+        String validator = request.revalidated == null ? null : request.revalidated.findValidator();
         if (validator != null) {
             fields = new ArrayList<>(fields);
             fields.add(new HeaderField(HeaderField.Name.IF_NONE_MATCH, validator));
         }
         headerFields = fields;
-        revalidated = validator == null ? null : request.stored;
+        revalidated = validator == null ? null : request.revalidated;
     }
 
     @Override
@@ -244,6 +244,6 @@ final class PodExchange implements Exchange {
     }
 
     private SentRequest describeRequest() {
-        return new SentRequest(request.url, request.scope, request.sentAtNanos, sentAtMillis);
+        return new SentRequest(request.url, getRules(), request.scope, request.sentAtNanos, sentAtMillis);
     }
 }

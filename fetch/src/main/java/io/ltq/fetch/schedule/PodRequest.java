@@ -40,6 +40,9 @@ final class PodRequest {
     /** The stale response that this request replaces. */
     final @Nullable PodResponse stored;
 
+    /** {@link #stored}, if the request may carry its entity tag. */
+    final @Nullable PodResponse revalidated;
+
     State state = State.QUEUED;
     /** When it was sent, on the monotonic clock. */
     long sentAtNanos;
@@ -67,6 +70,8 @@ final class PodRequest {
         this.pod = pod;
         this.token = token;
         this.stored = stored;
+        revalidated =
+                stored != null && stored.canRevalidate(waiter.requester.context, waiter.joinedAtNanos) ? stored : null;
         url = waiter.url;
         priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;

@@ -47,10 +47,10 @@ final class RequestCoalescer {
         waiter.joinedAtNanos = clock.getMonotonicNanos();
         PodResponse storedAnonymous =
                 waiter.keepsFresh || pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS)
-                        ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS)
+                        ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS, waiter.location.rules())
                         : null;
         PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope)
-                ? cache.findResponse(waiter.url, waiter.scope)
+                ? cache.findResponse(waiter.url, waiter.scope, waiter.location.rules())
                 : null;
         if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
             return null;
@@ -83,7 +83,7 @@ final class RequestCoalescer {
             if (canServe(response, waiter)) {
                 serveWaiter(waiter, response);
             } else {
-                waiter.requiresCredential = true;
+                waiter.requiresCredential |= !response.scope().equals(waiter.scope) && !response.canStandIn();
                 scheduler.outcomes.resubmitWaiter(waiter);
             }
         });
@@ -144,6 +144,8 @@ final class RequestCoalescer {
         for (PodRequest request = first; request != null; request = request.nextForUrl) {
             boolean fresh = request.state != State.SENT
                     || request.sentAtNanos - waiter.requester.context.acceptedAtNanos() >= 0;
+            fresh &= request.revalidated == null
+                    || request.revalidated.canRevalidate(waiter.requester.context, clock.getMonotonicNanos());
             if (fresh && request.pod.equals(pod) && request.scope.equals(scope)) {
                 joined = request;
             }

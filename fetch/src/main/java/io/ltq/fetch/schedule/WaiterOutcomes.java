@@ -8,6 +8,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +30,8 @@ final class WaiterOutcomes {
 
     void completeWaiter(Waiter waiter, FetchResult result) {
         discardWaiter(waiter);
-        FetchResult reported = result instanceof FetchResult.Denied denied
-                        && waiter.requester.credential != null
-                        && waiter.credential == null
-                ? new FetchResult.Missed(Reason.CREDENTIAL_WITHHELD, denied.httpStatus())
-                : result;
+        FetchResult reported =
+                waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;
         try {
             if (!waiter.requester.isClosed()) {
                 waiter.requester.listener.onResult(waiter.requestId, projectResult(waiter, reported));
@@ -42,6 +40,16 @@ final class WaiterOutcomes {
             // Other sessions wait for the same response, and the caller is in the middle of updating their pod.
             LOG.error("A fetch listener failed", e);
         }
+    }
+
+    /** Servers hide private documents behind 404 as well as 401 and 403. */
+    private static FetchResult markWithheld(FetchResult result) {
+        if (result instanceof FetchResult.Denied denied) {
+            return new FetchResult.Missed(Reason.CREDENTIAL_WITHHELD, denied.httpStatus());
+        }
+        return result instanceof FetchResult.Absent absent && absent.httpStatus() == HttpResponseStatus.NOT_FOUND.code()
+                ? new FetchResult.Missed(Reason.CREDENTIAL_WITHHELD, absent.httpStatus())
+                : result;
     }
 
     /** Replaces a body, while it is in the processor's cache, with the triples that the waiter's query uses. */

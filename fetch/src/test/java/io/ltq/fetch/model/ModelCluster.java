@@ -36,7 +36,8 @@ final class ModelCluster {
         List<String> podPatterns = origins.stream()
                 .map(origin -> origin + world.getPodPathPattern())
                 .toList();
-        locator = PodLocator.of(new FetchPolicy(podPatterns, origins, origins, List.of(), true));
+        locator = PodLocator.of(
+                new FetchPolicy(podPatterns, origins, origins, List.of(), true).withUniformOrigins(origins));
         for (int node = 0; node < nodeCount; node++) {
             ResponseCache cache = new ResponseCache(CACHE_BYTES, clock);
             for (int loop = 0; loop < LOOPS_PER_NODE; loop++) {

@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Reason;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharingTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
@@ -50,6 +52,86 @@ class SharingTest {
                 .isEqualTo(expectedShared ? "none" : "Bearer alice");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "max-age=60|Accept|true",
+                "public|Accept|true",
+                "max-age=60|Accept, Authorization|false",
+                "public, max-age=60|DPoP|false",
+                "no-cache|''|false",
+                "public, no-cache, max-age=60|''|false",
+                "max-age=0|''|false",
+                "''|''|false"
+            })
+    void sharesOnlyWhatHttpAllowsAtUndeclaredOrigin(String cacheControl, String vary, boolean expectedShared) {
+        pods.revokeUniformOrigin();
+        pods.responder = arrival ->
+                Reply.of(200, 10, "cache-control", cacheControl, "vary", vary, "wac-allow", "public=\"read\"");
+        Demand anonymous = pods.fetchDocument("anonymous", "/pod/doc");
+        pods.queryAgeSeconds = 1;
+
+        assertThat(pods.fetchDocument("alice", "/pod/doc").getBody())
+                .isEqualTo(expectedShared ? "none" : "Bearer alice");
+        assertThat(((FetchResult.Fetched) anonymous.result).sharedLifetimeNanos() > 0)
+                .isEqualTo(expectedShared && cacheControl.contains("max-age"));
+    }
+
+    @Test
+    void stopsSharingStoredResponseWhenOriginIsNoLongerUniform() {
+        pods.responder = arrival -> Reply.of(
+                200, 10, "cache-control", "max-age=60", "vary", "Authorization", "wac-allow", "public=\"read\"");
+        pods.fetchDocument("anonymous", "/pod/doc");
+        assertThat(pods.fetchDocument("alice", "/pod/doc").getBody()).isEqualTo("none");
+
+        pods.revokeUniformOrigin();
+
+        assertThat(pods.fetchDocument("alice", "/pod/doc").getBody()).isEqualTo("Bearer alice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void readsEditDespiteUnchangedEntityTagWithinMaxAge(int maxAgeSeconds) {
+        pods.maxAgeSeconds = maxAgeSeconds;
+        pods.responder = arrival ->
+                new Reply(arrival.isConditional() ? 304 : 200, 10, Long.toString(arrival.timeMs()), "etag", "\"same\"");
+
+        while (pods.nowMs < 20_000) {
+            Demand demand = pods.fetchDocument("alice", "/pod/doc");
+            assertThat(demand.startMs - Long.parseLong(demand.getBody())).isLessThanOrEqualTo(maxAgeSeconds * 1000L);
+            pods.runFor(700);
+        }
+
+        assertThat(pods.arrivals.stream().anyMatch(SimulatedPods.Arrival::isConditional))
+                .isEqualTo(maxAgeSeconds > 0);
+    }
+
+    @Test
+    void doesNotServeRevalidatedBodyToConcurrentQueryWithMaxAgeZero() {
+        pods.responder = arrival ->
+                new Reply(arrival.isConditional() ? 304 : 200, 10, Long.toString(arrival.timeMs()), "etag", "\"same\"");
+        pods.fetchDocument("anonymous", "/pod/doc");
+        Demand revalidated =
+                pods.requestDocuments("anonymous", List.of("/pod/doc")).get(0);
+        pods.maxAgeSeconds = 0;
+
+        assertThat(pods.fetchDocument("anonymous", "/pod/doc").getBody()).isNotEqualTo("0");
+        assertThat(revalidated.getBody()).isEqualTo("0");
+    }
+
+    /** Executors cache a document by these two fields. */
+    @Test
+    void includesAgeFieldInTimesOfSharedDocument() {
+        pods.responder = arrival -> Reply.of(200, 10, "cache-control", "max-age=3600", "age", "3000");
+        long sentAtNanos = pods.getNanos();
+
+        FetchResult.Fetched document = (FetchResult.Fetched) pods.fetchDocument("anonymous", "/pod/doc").result;
+
+        assertThat(document.sentAtNanos()).isEqualTo(sentAtNanos - SECONDS.toNanos(3000));
+        assertThat(document.sharedLifetimeNanos()).isEqualTo(SECONDS.toNanos(3600));
+    }
+
     @Test
     void neverSharesCredentialedResponse() {
         pods.responder = arrival -> Reply.of(
@@ -78,6 +160,8 @@ class SharingTest {
         "max-age=5,0,60,4950,2",
         "max-age=5,2,60,4000,2",
         "max-age=60,0,3,4000,2",
+        "max-age=3600,3000,60,1,2",
+        "max-age=3600,50,60,4000,1",
         "'max-age=60,s-maxage=1',0,60,4000,2",
         "'no-cache,max-age=60',0,60,1,2",
         "'',0,60,1,2",
@@ -133,6 +217,9 @@ class SharingTest {
         pods.locator = SimulatedPods.createLocator(List.of(SimulatedPods.ORIGIN + "/*/"), List.of());
 
         assertThat(pods.fetchDocument("alice", "/pod/403").getReason()).isEqualTo(Reason.CREDENTIAL_WITHHELD);
+        assertThat(pods.fetchDocument("alice", "/pod/404").getReason()).isEqualTo(Reason.CREDENTIAL_WITHHELD);
+        assertThat(pods.fetchDocument("alice", "/pod/410").result).isEqualTo(new FetchResult.Absent(410));
+        assertThat(pods.fetchDocument("anonymous", "/pod/404").result).isEqualTo(new FetchResult.Absent(404));
         assertThat(pods.fetchDocument("alice", "/pod/200").getBody()).isEqualTo("none");
     }
 

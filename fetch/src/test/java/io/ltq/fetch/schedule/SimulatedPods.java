@@ -50,7 +50,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     }
 
     /** A request as the pod sees it. */
-    record Arrival(String path, String authorization, long timeMs) {}
+    record Arrival(String path, String authorization, boolean isConditional, long timeMs) {}
 
     /** One requested document, and its result once there is one. */
     static final class Demand {
@@ -125,7 +125,12 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     }
 
     static PodLocator createLocator(List<String> podPatterns, List<String> bearerOrigins) {
-        return PodLocator.of(new FetchPolicy(podPatterns, List.of(ORIGIN), bearerOrigins, List.of(), true));
+        return PodLocator.of(new FetchPolicy(podPatterns, List.of(ORIGIN), bearerOrigins, List.of(), true)
+                .withUniformOrigins(List.of(ORIGIN)));
+    }
+
+    void revokeUniformOrigin() {
+        locator = PodLocator.of(locator.getPolicy().withUniformOrigins(List.of()));
     }
 
     /** Starts a query. The bearer token is the name of the user, unless that starts with "anonymous". */
@@ -256,7 +261,10 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                     .map(HeaderField::getValue)
                     .findAny()
                     .orElse("none");
-            Arrival arrival = new Arrival(exchange.getUrl().text().substring(ORIGIN.length()), authorization, nowMs);
+            boolean isConditional = exchange.getHeaderFields().stream()
+                    .anyMatch(field -> field.getName() == HeaderField.Name.IF_NONE_MATCH);
+            Arrival arrival = new Arrival(
+                    exchange.getUrl().text().substring(ORIGIN.length()), authorization, isConditional, nowMs);
             arrivals.add(arrival);
             Reply reply = responder.apply(arrival);
             runAfter(reply.delayMs(), () -> deliverResponse(reply, requireNonNullElse(reply.body(), authorization)));

@@ -104,12 +104,13 @@ public final class OperatorEndpoints {
         PolicyUpdate update = call.decodeJson(PolicyUpdate.class);
         Integer version = update.version();
         FetchPolicy policy = update.policy();
+        // uniformOrigins is optional, because its absence is safe.
         long fieldCount = call.decodeJson(JsonNode.class)
                 .path("policy")
-                .valueStream()
-                .filter(value -> !value.isNull())
+                .propertyStream()
+                .filter(field -> !field.getValue().isNull() && !field.getKey().equals("uniformOrigins"))
                 .count();
-        if (version == null || policy == null || fieldCount != FetchPolicy.class.getRecordComponents().length) {
+        if (version == null || policy == null || fieldCount != FetchPolicy.class.getRecordComponents().length - 1) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
         }
