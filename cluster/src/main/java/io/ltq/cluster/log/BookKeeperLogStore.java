@@ -30,12 +30,14 @@ import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.MetadataStore;
+import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.log.security.BookieSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.curator.framework.CuratorFramework;
@@ -221,11 +223,16 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 repair.getRestoredLedgerCount());
     }
 
-    /** Reads the metadata of every ledger in the cluster, so it suits an operator's request and not a health probe. */
-    public CompletableFuture<ReplicationReport> reportReplication() {
+    /**
+     * Reads the metadata of every ledger in the cluster, so it suits an operator's request and not a health probe.
+     *
+     * @param isLive selects the processes that have just answered a request; only their copies count
+     */
+    public CompletableFuture<ReplicationReport> reportReplication(Predicate<Registration> isLive) {
         return executors.submitRead(() -> ReplicationReport.of(
                 Lists.transform(catalog.readLedgers(ledgerId -> true), Versioned::getValue),
                 registry.getRegistrations(),
+                isLive,
                 config.copyCount()));
     }
 

@@ -48,10 +48,11 @@ class DiskFaultTest extends LogClusterTestBase {
         cluster.startNodes("b");
         WritableLog log = cluster.writeLog("b", RECORDS);
         log.log().close();
-        assertThat(first.reportReplication().join().requiredNodeIds()).containsExactlyInAnyOrder("a", "b");
+        assertThat(first.reportReplication(process -> true).join().requiredNodeIds())
+                .containsExactlyInAnyOrder("a", "b");
 
         cluster.startNodes("c");
-        waitUntil(() -> first.reportReplication().join().isSafeToStop("a"));
+        waitUntil(() -> first.reportReplication(process -> true).join().isSafeToStop("a"));
 
         cluster.stopNodes("a", "b");
         cluster.assertReadable("c", log.queryId(), RECORDS);
@@ -68,7 +69,8 @@ class DiskFaultTest extends LogClusterTestBase {
         FileUtils.deleteDirectory(cluster.getDirectory("a").toFile());
         FileUtils.deleteDirectory(cluster.getDirectory("b").toFile());
         FileUtils.moveDirectory(oldCopy, cluster.getDirectory("b").toFile());
-        waitUntil(() -> !cluster.getNode("c").reportReplication().join().isSafeToStop("c"));
+        waitUntil(() ->
+                !cluster.getNode("c").reportReplication(process -> true).join().isSafeToStop("c"));
 
         cluster.startNodes("a", "b");
         cluster.advanceClockUntil(

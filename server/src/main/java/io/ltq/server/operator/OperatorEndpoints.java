@@ -7,6 +7,7 @@ import io.ltq.api.LtqException;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.log.ReplicationReport;
+import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.fetch.FetchPolicy;
@@ -19,7 +20,9 @@ import io.vertx.core.Handler;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,26 +74,32 @@ public final class OperatorEndpoints {
         List<Member> members = membership.getMembers().stream()
                 .sorted(Comparator.comparing(Member::nodeId))
                 .toList();
-        return call.adaptFuture(logStore.reportReplication()).compose(replication -> {
-            List<Future<ClusterStatus.NodeStatus>> nodes = members.stream()
-                    .map(member -> fetchNodeStatus(call, member, replication))
-                    .toList();
-            return Future.all(nodes).compose(all -> call.sendJson(createClusterStatus(all.list(), replication)));
-        });
+        Map<Member, NodeLoad> loads = new HashMap<>();
+        List<Future<NodeLoad>> probes = members.stream()
+                .map(member -> forwarder
+                        .fetchBody(call, member, "/v1/node")
+                        .map(body -> loads.put(member, Json.decodeValue(body.getBytes(), NodeLoad.class)))
+                        .otherwiseEmpty())
+                .toList();
+        return Future.all(probes)
+                .compose(all -> call.adaptFuture(logStore.reportReplication(node -> isReady(node, loads))))
+                .compose(replication -> call.sendJson(createClusterStatus(members, loads, replication)));
     }
 
-    private Future<ClusterStatus.NodeStatus> fetchNodeStatus(
-            ApiCall call, Member member, ReplicationReport replication) {
-        return forwarder
-                .fetchBody(call, member, "/v1/node")
-                .map(body -> Json.decodeValue(body.getBytes(), NodeLoad.class))
-                .otherwiseEmpty()
-                .map(load -> new ClusterStatus.NodeStatus(
-                        member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), load));
+    /** A node that is not ready may be draining, so its copies are about to go. */
+    private static boolean isReady(Registration node, Map<Member, NodeLoad> loads) {
+        return loads.entrySet().stream()
+                .anyMatch(load -> load.getKey().nodeId().equals(node.nodeId())
+                        && load.getKey().incarnation() == node.incarnation()
+                        && load.getValue().ready());
     }
 
     private static ClusterStatus createClusterStatus(
-            List<ClusterStatus.NodeStatus> nodes, ReplicationReport replication) {
+            List<Member> members, Map<Member, NodeLoad> loads, ReplicationReport replication) {
+        List<ClusterStatus.NodeStatus> nodes = members.stream()
+                .map(member -> new ClusterStatus.NodeStatus(
+                        member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), loads.get(member)))
+                .toList();
         List<PodLoad> hottestPods = nodes.stream()
                 .flatMap(node -> node.load() == null ? Stream.empty() : node.load().hottestPods().stream())
                 .sorted(PodLoad.HOTTEST_FIRST)

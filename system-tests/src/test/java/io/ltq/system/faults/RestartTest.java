@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.QueryStatus;
 import io.ltq.bench.record.QueryRecord;
+import io.ltq.server.operator.ClusterStatus;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
@@ -41,6 +42,24 @@ class RestartTest extends SharedDeploymentTest {
                 process.terminateProcess();
                 Faults.restoreCluster(cluster);
             }
+        });
+    }
+
+    @Test
+    void reportsNoOtherNodeSafeToStopFromTheMomentOfAKill() throws Exception {
+        FaultRun.verifyScenario(deployment, run -> {
+            ClusterProcess killed = cluster.getNodes().get(2);
+            Faults.waitUntilSafeToStop(cluster, cluster.getNodes().get(0));
+
+            killed.killProcess();
+
+            ClusterStatus status = cluster.fetchStatus().orElseThrow();
+            assertThat(status.nodes())
+                    .filteredOn(node -> !node.id().equals(killed.getId()))
+                    .hasSize(2)
+                    .noneMatch(ClusterStatus.NodeStatus::safeToStop);
+            assertThat(status.underReplicatedLedgerCount()).isPositive();
+            Faults.restoreCluster(cluster);
         });
     }
 
