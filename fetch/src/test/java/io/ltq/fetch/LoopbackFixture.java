@@ -22,6 +22,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.netty.util.NetUtil;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,19 @@ abstract class LoopbackFixture {
                         protocol == Protocol.HTTP_2 ? "h2" : "http/1.1"))
                 .build();
         return addServer(new TestServer(protocol, tls, handler));
+    }
+
+    /** Starts a TLS server, makes it the only trusted and allowed one, and returns its origin. */
+    String startTrustedTlsServer(Protocol protocol, Consumer<Call> handler) throws Exception {
+        X509Bundle issuer = new CertificateBuilder()
+                .subject("CN=Test CA")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        String origin =
+                "https://pod.test:" + startTlsServer(protocol, issuer, handler).getPort();
+        config = new FetchConfig(0, 1000, 10, Duration.ZERO, Duration.ZERO, List.of(issuer.getCertificate()));
+        setPodOrigins(List.of(origin));
+        return origin;
     }
 
     TestServer addServer(TestServer server) {

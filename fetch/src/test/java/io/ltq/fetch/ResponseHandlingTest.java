@@ -13,6 +13,8 @@ import io.ltq.fetch.TestServer.Protocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -182,6 +184,24 @@ class ResponseHandlingTest extends LoopbackFixture {
         });
 
         FetchResult result = fetchDocument(server.getOrigin() + "/a/doc");
+
+        assertThat(result instanceof Missed missed ? missed.reason().name() : getBodyText(result))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',true,abc", "'',false,UNREACHABLE", "'Content-Length: 3|',false,abc"})
+    void requiresCloseNotifyAfterTlsBodyWithoutLength(String lengthField, boolean closeNotify, String expected)
+            throws Exception {
+        String rawResponse = "HTTP/1.1 200 OK|Content-Type: text/turtle|" + lengthField + "|abc";
+        String origin = startTrustedTlsServer(Protocol.HTTP_1, call -> {
+            ChannelPipeline pipeline = call.context().pipeline();
+            pipeline.context(HttpServerCodec.class)
+                    .writeAndFlush(Unpooled.copiedBuffer(rawResponse.replace("|", "\r\n"), US_ASCII))
+                    .addListener(written -> (closeNotify ? pipeline : pipeline.firstContext()).close());
+        });
+
+        FetchResult result = fetchDocument(origin + "/a/doc");
 
         assertThat(result instanceof Missed missed ? missed.reason().name() : getBodyText(result))
                 .isEqualTo(expected);

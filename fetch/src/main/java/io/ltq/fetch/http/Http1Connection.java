@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ final class Http1Connection extends Connection {
     private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
 
     private boolean keepAlive;
+    /** Whether only TLS's close_notify can show that the current body is whole (RFC 9112, section 9.8). */
+    private boolean awaitingCloseNotify;
 
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
@@ -241,6 +244,9 @@ final class Http1Connection extends Connection {
                     return;
                 }
                 keepAlive = HttpUtil.isKeepAlive(response);
+                awaitingCloseNotify = pool.origin.secure()
+                        && !HttpUtil.isContentLengthSet(response)
+                        && !HttpUtil.isTransferEncodingChunked(response);
                 ResponseHead head = new ResponseHead(response.status().code());
                 response.headers()
                         .iteratorCharSequence()
@@ -249,7 +255,9 @@ final class Http1Connection extends Connection {
             }
             if (message instanceof HttpContent content && current.hasHead()) {
                 current.receiveContent(content.content(), content.content().readableBytes());
-                if (message instanceof LastHttpContent && !isClosed()) {
+                if (message instanceof LastHttpContent && awaitingCloseNotify && !channel.isActive()) {
+                    closeConnection(null);
+                } else if (message instanceof LastHttpContent && !isClosed()) {
                     transfer = null;
                     reused = true;
                     if (keepAlive && channel.isActive() && !isWriteBlocked()) {
@@ -259,6 +267,13 @@ final class Http1Connection extends Connection {
                     }
                     current.receiveEnd();
                 }
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
+                awaitingCloseNotify = false;
             }
         }
 

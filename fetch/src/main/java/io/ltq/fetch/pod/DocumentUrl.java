@@ -12,7 +12,7 @@ public record DocumentUrl(String text, int pathStart) {
     /** RFC 9110, section 4.1, recommends that servers accept 8,000 octets; few accept many more. */
     public static final int MAX_LENGTH = 8192;
 
-    /** Returns the normal form of {@code iri}, or null if it is not an http(s) IRI within {@link #MAX_LENGTH}. */
+    /** Returns the normal form of {@code iri}, or null for the cause that {@link #describeRejection} gives. */
     public static @Nullable DocumentUrl parse(String iri) {
         String text = iri;
         int pathStart = UrlNormalizer.findPathStartIfNormal(iri);
@@ -22,11 +22,22 @@ public record DocumentUrl(String text, int pathStart) {
                 return null;
             }
             pathStart = UrlNormalizer.findPathStart(text);
-            if (text.lastIndexOf('*', pathStart) >= 0) {
+            if (text.lastIndexOf('*', pathStart) >= 0 || PathIdentity.hasHiddenDotSegment(text, pathStart)) {
                 return null;
             }
         }
         return text.length() > MAX_LENGTH ? null : new DocumentUrl(text, pathStart);
+    }
+
+    /** Returns why {@link #parse} returns null for {@code iri}. */
+    public static String describeRejection(String iri) {
+        String text = iri.length() > MAX_LENGTH ? iri : UrlNormalizer.normalizeUrl(iri);
+        if (text != null && text.length() > MAX_LENGTH) {
+            return "The URL has " + text.length() + " characters; the limit is " + MAX_LENGTH;
+        }
+        return text != null && PathIdentity.hasHiddenDotSegment(text, UrlNormalizer.findPathStart(text))
+                ? "The URL's path has an escaped dot segment, such as ..%2F, so its pod depends on the server"
+                : "The URL is not a valid http or https URL";
     }
 
     /** Returns scheme, host and, unless it is the default, port. */

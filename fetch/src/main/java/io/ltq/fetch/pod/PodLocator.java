@@ -1,23 +1,16 @@
 package io.ltq.fetch.pod;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.net.URLDecoder;
-import java.text.Normalizer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
-    private static final Pattern REPEATED_SLASHES = Pattern.compile("//+");
-
     /** Bounds the work of balancing the shards, which every node repeats when the members change. */
     private static final int MAX_ORIGIN_SHARD_COUNT = 4096;
 
@@ -135,19 +128,11 @@ public final class PodLocator {
                 named);
     }
 
-    /**
-     * Returns {@code url} without query, escapes and repeated slashes. RFC 3986 distinguishes such URLs but many
-     * servers do not, and counting two pods as one never exceeds the limit.
-     */
+    /** Returns {@code url} without its query and with the path that {@link PathIdentity} gives it. */
     public static String toIdentityForm(DocumentUrl url) {
         String text = url.getTextWithoutQuery();
-        if (text.indexOf('%') < 0 && text.indexOf("//", url.pathStart()) < 0) {
-            return text;
-        }
-        String path = URLDecoder.decode(text.substring(url.pathStart()).replace("+", "%2B"), UTF_8);
-        return url.getOrigin()
-                + REPEATED_SLASHES
-                        .matcher(Normalizer.normalize(path, Normalizer.Form.NFC))
-                        .replaceAll("/");
+        return PathIdentity.isPlain(text, url.pathStart())
+                ? text
+                : url.getOrigin() + PathIdentity.toIdentityPath(text.substring(url.pathStart()));
     }
 }

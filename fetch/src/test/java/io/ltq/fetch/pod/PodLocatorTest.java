@@ -49,7 +49,13 @@ class PodLocatorTest {
                 "http://a b/",
                 "http://*.test/",
                 "http://a..test/",
-                "http://[x]/"
+                "http://[x]/",
+                "http://a.test/x1/..%2Falice/card.ttl",
+                "http://a.test/x1%2F%2e%2E/alice/",
+                "http://a.test/x1/..\\alice/",
+                "http://a.test/x1/..;a=b/alice/",
+                "http://a.test/x1/%252E%252E/alice/",
+                "http://a.test/.%2Falice/"
             })
     void rejectsMalformedUrl(String iri) {
         assertThat(DocumentUrl.parse(iri)).isNull();
@@ -62,6 +68,10 @@ class PodLocatorTest {
         "https://pods.test/alice?/bob/,https://pods.test/alice",
         "https://pods.test/bob/%2E%2e/%61lice/,https://pods.test/alice",
         "https://pods.test//alice%2Fposts/1,https://pods.test/alice",
+        "https://pods.test/alice;x=1/posts,https://pods.test/alice",
+        "https://pods.test/;x/alice%5Cposts,https://pods.test/alice",
+        "https://pods.test/%2561lice.%20/1,https://pods.test/alice",
+        "https://pods.test/alice/a..%2F...?/..%2F,https://pods.test/alice",
         "https://pods.test/zoë/1,https://pods.test/zoë",
         "https://pods.test/zoe%CC%88/1,https://pods.test/zoë",
         "https://pods.test/teams/red/1,https://pods.test/teams/red",
