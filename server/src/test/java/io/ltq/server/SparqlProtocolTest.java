@@ -75,6 +75,15 @@ class SparqlProtocolTest {
     }
 
     @Test
+    void refusesXmlForAControlCharacterAfterManyRows() {
+        String query = "SELECT (IF(?value < 5000, ?value, '\\b') AS ?text) " + PATTERN.replace("3>", "5000>")
+                + " ORDER BY ?value";
+        Reply reply = CLIENT.get(formatPath(query), "Accept", "application/sparql-results+xml");
+        assertThat(reply.status()).isEqualTo(406);
+        assertThat(reply.body()).contains("U+0008 in a value of ?text");
+    }
+
+    @Test
     void labelsAPartialAnswerAndLinksItsManifest() {
         assertThat(CLIENT.get(SELECT_PATH).getHeader("Ltq-Status")).isEqualTo("complete");
         Reply reply = CLIENT.get(SELECT_PATH + "&rule=none&timeoutMs=50&seed=" + FakePods.ORIGIN + "held");

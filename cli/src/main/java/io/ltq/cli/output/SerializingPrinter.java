@@ -57,6 +57,6 @@ final class SerializingPrinter implements ResultPrinter {
     }
 
     private void writeResults(Completeness status, OutputStream target) {
-        ResultWriter.writeResults(accepted, status, rows.streamRows().map(rowEscaper), language, target);
+        ResultWriter.writeResults(accepted, status, () -> rows.streamRows().map(rowEscaper), language, target);
     }
 }

@@ -25,7 +25,6 @@ import org.apache.jena.riot.RDFWriter;
 import org.apache.jena.riot.SysRIOT;
 import org.apache.jena.riot.system.StreamRDF;
 import org.apache.jena.riot.system.StreamRDFWriter;
-import org.apache.jena.shared.CannotEncodeCharacterException;
 import org.apache.jena.shared.InvalidPropertyURIException;
 import org.apache.jena.sparql.graph.GraphFactory;
 
@@ -54,18 +53,20 @@ final class GraphWriter {
     private static void writeRdfXml(Stream<Triple> triples, OutputStream output) {
         Graph graph = GraphFactory.createDefaultGraph();
         triples.forEach(graph::add);
+        RDFWriter writer = RDFWriter.source(graph)
+                .format(RDFFormat.RDFXML_PLAIN)
+                .set(SysRIOT.sysRdfWriterProperties, RDF_XML_PROPERTIES)
+                .build();
         try {
-            RDFWriter.source(graph)
-                    .format(RDFFormat.RDFXML_PLAIN)
-                    .set(SysRIOT.sysRdfWriterProperties, RDF_XML_PROPERTIES)
-                    .output(output);
-        } catch (InvalidPropertyURIException | CannotEncodeCharacterException e) {
+            // Jena rejects a predicate only when it gets there, by which time a response would have begun.
+            writer.output(OutputStream.nullOutputStream());
+        } catch (InvalidPropertyURIException e) {
             throw new LtqException(
                     ErrorCode.NOT_ACCEPTABLE,
-                    "RDF/XML cannot represent a predicate or a character of this result (" + e.getMessage()
-                            + "); request another format",
+                    "RDF/XML cannot represent the predicate " + e.getMessage() + "; request another format",
                     e);
         }
+        writer.output(output);
     }
 
     /** Writes one node object per subject. Jena's writer takes quadratic time in the number of a property's values. */

@@ -1,6 +1,7 @@
 package io.ltq.server.sparql;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
@@ -8,6 +9,7 @@ import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.rdf.model.impl.Util;
@@ -26,16 +28,22 @@ public final class ResultWriter {
     /**
      * Writes {@code rows} in {@code language}: a result set format for SELECT and ASK, else an RDF format. A partial
      * {@code status} is marked where the format allows it.
+     *
+     * @param rows returns the same rows on every call
+     * @throws LtqException {@code not_acceptable}, before the first byte, if the language cannot represent the rows
      */
     public static void writeResults(
             QueryEvent.Accepted accepted,
             Completeness status,
-            Stream<Map<String, RdfTerm>> rows,
+            Supplier<Stream<Map<String, RdfTerm>>> rows,
             Lang language,
             OutputStream output) {
+        if (language.equals(ResultSetLang.RS_XML) || language.equals(Lang.RDFXML)) {
+            rows.get().forEach(XmlCharacters::requireRepresentable);
+        }
         writeRows(
                 accepted,
-                rows,
+                rows.get(),
                 language,
                 status == Completeness.PARTIAL ? PartialMarker.wrapOutput(output, language) : output);
     }

@@ -103,7 +103,7 @@ public final class SparqlEndpoint {
                             ResultWriter.writeResults(
                                     query.getAccepted(),
                                     status,
-                                    QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
+                                    () -> QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
                                             .map(format::escapeRow),
                                     format.getLanguage(),
                                     output);

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads each format back, to check that text from a pod cannot change the structure of a result. */
 class ResultWriterTest {
@@ -42,6 +43,7 @@ class ResultWriterTest {
             RdfTerm.ofIri("https://pod.example/?a&b"),
             RdfTerm.ofLiteral("<a>\"\n&", null, "en"),
             RdfTerm.ofLiteral("plain", null, null),
+            RdfTerm.ofLiteral(" a\r\nb\r\t]]>\u007F\u0085\u2028\uD83D\uDE00 ", null, null),
             RdfTerm.ofLiteral("</j.0:p><j.0:forged>1</j.0:forged><j.0:p>", RDF.uri + "XMLLiteral", null),
             RdfTerm.ofLiteral("{malformed", RDF.uri + "JSON", null),
             RdfTerm.ofLiteral("a", "https://pod.example/type?a&b", null));
@@ -69,6 +71,14 @@ class ResultWriterTest {
         InputStream body = writeRows(QueryForm.SELECT, format, terms.stream().map(term -> Map.of("object", term)));
         assertThat(parseColumn(format, body))
                 .isEqualTo(terms.stream().map(TermEncoding::toNode).toList());
+    }
+
+    @Test
+    void preservesEveryTermThatXmlCanRepresent() {
+        InputStream body =
+                writeRows(QueryForm.SELECT, ResultFormat.XML, OBJECTS.stream().map(term -> Map.of("object", term)));
+        assertThat(parseColumn(ResultFormat.XML, body))
+                .isEqualTo(OBJECTS.stream().map(TermEncoding::toNode).toList());
     }
 
     @ParameterizedTest
@@ -159,13 +169,40 @@ class ResultWriterTest {
                 .isZero();
     }
 
-    @Test
-    void namesPredicateThatRdfXmlCannotRepresent() {
-        RdfTerm predicate = RdfTerm.ofIri("https://pod.example/1");
-        assertThatThrownBy(() ->
-                        writeAndParseGraph(ResultFormat.RDF_XML, Stream.of(createRow(predicate, predicate, predicate))))
+    @ParameterizedTest
+    @ValueSource(strings = {"https://pod.example/1", RDF.uri + "li", RDF.uri + "about"})
+    void refusesPredicateThatRdfXmlCannotRepresent(String iri) {
+        RdfTerm predicate = RdfTerm.ofIri(iri);
+        assertRefusedWithoutOutput(
+                QueryForm.CONSTRUCT,
+                ResultFormat.RDF_XML,
+                createRow(predicate, predicate, predicate),
+                iri.replace(RDF.uri, "rdf:"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(chars = {0, 1, 0x0B, 0x1B, 0xFFFE, 0xFFFF})
+    void refusesCharacterThatXmlCannotRepresent(char character) {
+        String text = "urn:a" + character;
+        String detail = "U+%04X in a value of ?object".formatted((int) character);
+        for (RdfTerm term :
+                List.of(RdfTerm.ofLiteral(text, null, null), RdfTerm.ofLiteral("a", text, null), RdfTerm.ofIri(text))) {
+            Map<String, RdfTerm> row = createRow(PREDICATE, PREDICATE, term);
+            assertRefusedWithoutOutput(QueryForm.SELECT, ResultFormat.XML, row, detail);
+            assertRefusedWithoutOutput(QueryForm.CONSTRUCT, ResultFormat.RDF_XML, row, detail);
+        }
+    }
+
+    /** The long first row fills every buffer, so that a writer which fails only at {@code row} has left output. */
+    private static void assertRefusedWithoutOutput(
+            QueryForm form, ResultFormat format, Map<String, RdfTerm> row, String detail) {
+        List<Map<String, RdfTerm>> rows =
+                List.of(createRow(PREDICATE, PREDICATE, RdfTerm.ofLiteral("a".repeat(1 << 20), null, null)), row);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        assertThatThrownBy(() -> writeRows(form, format, rows, output))
                 .isInstanceOf(LtqException.class)
-                .hasMessageContaining(predicate.value());
+                .hasMessageContaining(detail);
+        assertThat(output.size()).isZero();
     }
 
     private static Map<String, RdfTerm> createRow(RdfTerm subject, RdfTerm predicate, RdfTerm object) {
@@ -187,9 +224,14 @@ class ResultWriterTest {
 
     private static InputStream writeRows(QueryForm form, ResultFormat format, Stream<Map<String, RdfTerm>> rows) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
+        writeRows(form, format, rows.toList(), output);
+        return new ByteArrayInputStream(output.toByteArray());
+    }
+
+    private static void writeRows(
+            QueryForm form, ResultFormat format, List<Map<String, RdfTerm>> rows, ByteArrayOutputStream output) {
         QueryEvent.Accepted accepted = new QueryEvent.Accepted(
                 "id", form, List.of("object"), false, List.of(), Reachability.ofRule(Reachability.Rule.NONE));
-        ResultWriter.writeResults(accepted, Completeness.PARTIAL, rows, format.getLanguage(), output);
-        return new ByteArrayInputStream(output.toByteArray());
+        ResultWriter.writeResults(accepted, Completeness.PARTIAL, rows::stream, format.getLanguage(), output);
     }
 }
