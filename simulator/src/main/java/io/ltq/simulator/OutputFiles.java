@@ -22,6 +22,10 @@ record OutputFiles(Path directory) {
         EngineSettings settings = simulator.exportEngineSettings(directory.resolve("ca.pem"));
         settings.withoutHttp2().writeProperties(directory.resolve("node-http1.properties"));
         (offersHttp2 ? settings : settings.withoutHttp2()).writeProperties(directory.resolve("node.properties"));
+        if (settings.caFile() != null) {
+            simulator.publishFile(settings.caFile());
+        }
+        simulator.publishFile(directory.resolve("node.properties"));
         if (simulator.getContent() instanceof World world) {
             Instant now = Instant.now();
             WorkloadQuery query = new Workload(world)

@@ -20,6 +20,7 @@ import io.ltq.simulator.world.WorldSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,16 @@ public final class Simulator implements AutoCloseable {
         }
         tlsIdentity.writeCaCertificate(caFile);
         return EngineSettings.of(content, caFile);
+    }
+
+    /** Serves the present content of {@code file} on the control port, under its name. */
+    void publishFile(Path file) throws IOException {
+        byte[] body = Files.readAllBytes(file);
+        controlServer.createContext("/" + file.getFileName(), exchange -> {
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
     }
 
     public SimulatorReport getReport() {
