@@ -3,11 +3,15 @@ package io.ltq.server;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.server.directory.Failures;
+import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Problems;
 import io.ltq.server.http.TlsOptions;
 import io.ltq.server.sparql.SparqlEndpoint;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -25,6 +29,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.CorsHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -57,13 +62,23 @@ final class ApiServer implements AutoCloseable {
     private final ApiConfig config;
     private final MeterRegistry registry;
     private final List<HttpServer> httpServers = new CopyOnWriteArrayList<>();
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setEventLoopPoolSize(EVENT_LOOP_COUNT)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final ConnectionLimiter publicLimiter;
+    private final ConnectionLimiter forwardLimiter;
+    private final Vertx vertx;
 
-    ApiServer(ApiConfig config, MeterRegistry registry) {
+    /** {@code limits} apply to each port, so that clients cannot displace the connections of other nodes. */
+    ApiServer(ApiConfig config, ConnectionLimiter.Limits limits, MeterRegistry registry) {
         this.config = config;
         this.registry = registry;
+        Counter evictions = registry.counter("ltq.http.evicted.connections");
+        publicLimiter = new ConnectionLimiter(limits, evictions::increment);
+        forwardLimiter = new ConnectionLimiter(limits, evictions::increment);
+        vertx = Vertx.builder()
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(EVENT_LOOP_COUNT)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .withTransport(new AcceptingTransport(this::trackChannel))
+                .build();
     }
 
     Vertx getVertx() {
@@ -100,6 +115,11 @@ final class ApiServer implements AutoCloseable {
         vertx.close().await();
     }
 
+    private void trackChannel(Channel channel) {
+        boolean isPublic = ((InetSocketAddress) channel.parent().localAddress()).getPort() == config.port();
+        (isPublic ? publicLimiter : forwardLimiter).trackChannel(channel);
+    }
+
     private Future<HttpServer> startServer(HttpServerOptions options, Router router, Consumer<Router> routes) {
         routes.accept(router);
         addErrorHandler(router, ErrorCode.INVALID_REQUEST, request -> "the request's URL or Host header is malformed");
@@ -125,7 +145,7 @@ final class ApiServer implements AutoCloseable {
 
     private Router createPublicRouter() {
         Router router = Router.router(vertx);
-        router.route().handler(this::prepareResponse);
+        router.route().handler(publicLimiter::trackCall).handler(this::prepareResponse);
         List<String> origins = config.corsOrigins();
         CorsHandler cors = CorsHandler.create()
                 .addOrigins(origins.contains("*") ? List.of() : origins)
@@ -151,7 +171,7 @@ final class ApiServer implements AutoCloseable {
 
     private Router createForwardRouter() {
         Router router = Router.router(vertx);
-        router.route().handler(ApiCall::markForwarded);
+        router.route().handler(forwardLimiter::trackCall).handler(ApiCall::markForwarded);
         return router;
     }
 

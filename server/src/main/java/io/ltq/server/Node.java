@@ -24,6 +24,7 @@ import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.LocalQueries;
 import io.ltq.server.directory.Readiness;
+import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.StaticResources;
@@ -207,7 +208,8 @@ final class Node implements AutoCloseable {
     private void startApi(PrometheusMeterRegistry registry) throws IOException {
         Authenticator authenticator = new Authenticator(
                 config.auth(), resources.addPool(ThreadPools.createCpuPool("ltq-auth")), TimeSource.SYSTEM);
-        ApiServer server = resources.addResource(new ApiServer(config.api(), registry));
+        ApiServer server =
+                resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         Forwarder forwarder =
                 new Forwarder(server.getVertx(), membership, config.api().certificates());
         server.listen(queryService

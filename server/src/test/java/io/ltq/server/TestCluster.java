@@ -17,6 +17,7 @@ import io.ltq.server.auth.Authenticator;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.LocalQueries;
 import io.ltq.server.directory.Readiness;
+import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -45,6 +46,7 @@ final class TestCluster implements AutoCloseable {
     final List<Member> members = new CopyOnWriteArrayList<>();
     final Map<Member, PeerLoad> peerLoads = new ConcurrentHashMap<>();
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
+    ConnectionLimiter.Limits connectionLimits = ConnectionLimiter.Limits.ofProcess();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
     private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
@@ -78,6 +80,7 @@ final class TestCluster implements AutoCloseable {
                 resources.addResource(new QueryService(cluster, engine, admission, localQueries, registry));
         ApiServer server = resources.addResource(new ApiServer(
                 new ApiConfig(self.host(), port, self.forwardPort(), List.of(CORS_ORIGIN), null, certificates),
+                connectionLimits,
                 registry));
         resources.<AutoCloseable>addResource(() -> service.abandonQueries("shutdown"));
         Authenticator authenticator = new Authenticator(

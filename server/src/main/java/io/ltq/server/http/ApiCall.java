@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request with its whole body, and its response. Confined to the event loop of its connection. */
+/** One request and its response. Confined to the event loop of its connection. */
 public final class ApiCall {
     static final String CLIENT_ADDRESS_HEADER = "Ltq-Client-Address";
 
@@ -41,7 +41,7 @@ public final class ApiCall {
 
     private final RoutingContext routing;
     private final Context context;
-    private final Buffer body = Buffer.buffer();
+    private Buffer body = Buffer.buffer();
     private final long receivedAtNanos = System.nanoTime();
 
     private ApiCall(RoutingContext routing) {
@@ -53,7 +53,10 @@ public final class ApiCall {
     public static Handler<RoutingContext> createHandler(Endpoint endpoint) {
         return routing -> {
             ApiCall call = new ApiCall(routing);
-            call.receiveBody()
+            call.getRequest().pause();
+            // A body that the endpoint did not receive is discarded, so that the connection stays usable.
+            routing.addEndHandler(unused -> call.discardBody());
+            Future.succeededFuture()
                     .compose(unused -> endpoint.serveCall(call))
                     .onFailure(failure -> Problems.sendProblem(routing.request(), failure));
         };
@@ -180,7 +183,8 @@ public final class ApiCall {
         return context.owner().timer(Math.max(MIN_RETRY_INTERVAL_MILLIS, waitMillis / WAIT_PER_RETRY_INTERVAL));
     }
 
-    private Future<Void> receiveBody() {
+    /** Buffers the body, which is empty until then. An endpoint calls this once it has authenticated the sender. */
+    public Future<Void> receiveBody() {
         Promise<Void> received = Promise.promise();
         getRequest()
                 .handler(chunk -> {
@@ -197,5 +201,12 @@ public final class ApiCall {
                 .endHandler(unused -> received.tryComplete())
                 .resume();
         return received.future();
+    }
+
+    private void discardBody() {
+        if (!getRequest().isEnded()) {
+            getRequest().handler(null).resume();
+        }
+        body = Buffer.buffer();
     }
 }

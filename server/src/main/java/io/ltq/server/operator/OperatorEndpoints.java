@@ -67,7 +67,8 @@ public final class OperatorEndpoints {
     private Handler<RoutingContext> restrictToOperators(ApiCall.Endpoint endpoint) {
         return ApiCall.createHandler(
                 call -> call.adaptFuture(authenticator.authenticateOperator(call.getAuthorization()))
-                        .compose(operator -> endpoint.serveCall(call)));
+                        .compose(operator -> call.receiveBody())
+                        .compose(unused -> endpoint.serveCall(call)));
     }
 
     private Future<?> sendClusterStatus(ApiCall call) {

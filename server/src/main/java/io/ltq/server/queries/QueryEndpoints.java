@@ -76,13 +76,16 @@ public final class QueryEndpoints {
 
     private Future<?> resumeQuery(ApiCall call) {
         int offset = parseOffset(call);
-        PodCredential credential = call.getBody().length() == 0
-                ? null
-                : call.decodeJson(ResumeRequest.class).podCredential();
-        return serveQuery(
-                call,
-                new QueryIntent.Resume(credential),
-                local -> EventSource.streamEvents(call, local.query(), offset));
+        return authenticateUser(call).compose(identity -> {
+            PodCredential credential = call.getBody().length() == 0
+                    ? null
+                    : call.decodeJson(ResumeRequest.class).podCredential();
+            return routeCall(
+                    call,
+                    identity,
+                    new QueryIntent.Resume(credential),
+                    local -> EventSource.streamEvents(call, local.query(), offset));
+        });
     }
 
     /** The header wins, because a browser reconnects to the same URL. */
@@ -134,14 +137,21 @@ public final class QueryEndpoints {
 
     private Future<?> serveQuery(
             ApiCall call, QueryIntent intent, Function<QueryLocation.Local, Future<Void>> responder) {
-        return authenticateUser(call)
-                .compose(identity -> call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> {
-                    Future<QueryLocation> lookup =
-                            call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), identity, intent));
-                    return lookup.compose(location -> location instanceof QueryLocation.Remote remote
-                            ? forwardCall(call, remote.member())
-                            : responder.apply((QueryLocation.Local) location));
-                }));
+        return authenticateUser(call).compose(identity -> routeCall(call, identity, intent, responder));
+    }
+
+    private Future<?> routeCall(
+            ApiCall call,
+            Identity identity,
+            QueryIntent intent,
+            Function<QueryLocation.Local, Future<Void>> responder) {
+        return call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> {
+            Future<QueryLocation> lookup =
+                    call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), identity, intent));
+            return lookup.compose(location -> location instanceof QueryLocation.Remote remote
+                    ? forwardCall(call, remote.member())
+                    : responder.apply((QueryLocation.Local) location));
+        });
     }
 
     private Future<Void> forwardCall(ApiCall call, Member writer) {
@@ -152,6 +162,7 @@ public final class QueryEndpoints {
     }
 
     private Future<Identity> authenticateUser(ApiCall call) {
-        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()));
+        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
+                .compose(identity -> call.receiveBody().map(identity));
     }
 }

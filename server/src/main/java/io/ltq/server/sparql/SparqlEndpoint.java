@@ -65,6 +65,7 @@ public final class SparqlEndpoint {
         }
         submitter.requireCapacity(call);
         return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
+                .compose(identity -> call.receiveBody().map(identity))
                 .compose(identity -> {
                     QueryRequest request = ProtocolRequests.parseRequest(call);
                     return submitter.submitQuery(

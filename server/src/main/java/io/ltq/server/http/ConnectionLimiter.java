@@ -1,0 +1,188 @@
+package io.ltq.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.ext.web.RoutingContext;
+import java.lang.management.ManagementFactory;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Bounds the descriptors and the request bytes that the clients of one port hold. A connection counts from its
+ * acceptance, before any TLS handshake, and its bytes from before they are decoded until its response ends.
+ *
+ * <p>Invariant: a limit closes existing connections and never refuses a new one, so holding resources denies no
+ * service. Beyond {@link Limits#maxConnectionCount}, the oldest of the larger group closes: the connections that wait
+ * for their client, or those that are being served. Beyond {@link Limits#maxRequestBytes}, the one with the most
+ * byte-seconds closes. Thread-safe.
+ */
+public final class ConnectionLimiter {
+    /** The limits of one port. */
+    public record Limits(int maxConnectionCount, long maxRequestBytes) {
+        /** Both ports and the forwarded calls together then leave over half of the descriptors to pods and the log. */
+        private static final int DESCRIPTORS_PER_CONNECTION = 8;
+
+        private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
+        private static final int HEAP_BYTES_PER_REQUEST_BYTE = 32;
+
+        /** Derives the limits from the process's heap size and descriptor limit. */
+        public static Limits ofProcess() {
+            long heapBytes = Runtime.getRuntime().maxMemory();
+            long descriptorCount =
+                    ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                            ? unix.getMaxFileDescriptorCount()
+                            : Integer.MAX_VALUE;
+            return new Limits(
+                    (int) Math.min(descriptorCount / DESCRIPTORS_PER_CONNECTION, heapBytes / HEAP_BYTES_PER_CONNECTION),
+                    heapBytes / HEAP_BYTES_PER_REQUEST_BYTE);
+        }
+    }
+
+    /** The HTTP decoder's line buffer grows up to this size and never shrinks. */
+    private static final int MAX_DECODER_BYTES = 64 << 10;
+
+    private final class Connection extends ChannelInboundHandlerAdapter {
+        private final Channel channel;
+        private long decoderBytes;
+        private long requestBytes;
+        private long requestStartNanos = System.nanoTime();
+
+        private Connection(Channel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            addConnection(this);
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            removeConnection(this);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            if (chargeBytes(this, bytes.readableBytes())) {
+                context.fireChannelRead(bytes);
+            } else {
+                bytes.release();
+            }
+        }
+
+        private long getChargedBytes() {
+            return Math.max(decoderBytes, requestBytes);
+        }
+    }
+
+    private final Limits limits;
+    private final Runnable evictionListener;
+    private final Set<Connection> waiting = new LinkedHashSet<>();
+    private final Set<Connection> served = new LinkedHashSet<>();
+    private long chargedBytes;
+
+    public ConnectionLimiter(Limits limits, Runnable evictionListener) {
+        this.limits = limits;
+        this.evictionListener = evictionListener;
+    }
+
+    /** Tracks {@code channel}, which has no handler yet, until it closes. */
+    public void trackChannel(Channel channel) {
+        channel.pipeline().addFirst(new Connection(channel));
+    }
+
+    /** Counts the connection of {@code routing} as served from the end of its request to the end of its response. */
+    public void trackCall(RoutingContext routing) {
+        Connection connection = ((ConnectionBase) routing.request().connection())
+                .channel()
+                .pipeline()
+                .get(Connection.class);
+        if (connection != null) {
+            routing.request().end().onSuccess(unused -> {
+                if (!routing.response().ended()) {
+                    startServing(connection);
+                }
+            });
+            routing.addEndHandler(unused -> finishCall(connection));
+        }
+        routing.next();
+    }
+
+    private synchronized void addConnection(Connection connection) {
+        if (waiting.size() + served.size() >= limits.maxConnectionCount()) {
+            evictConnection((waiting.size() >= served.size() ? waiting : served)
+                    .iterator()
+                    .next());
+        }
+        waiting.add(connection);
+    }
+
+    /** Returns false if {@code connection} was evicted. */
+    private synchronized boolean chargeBytes(Connection connection, int byteCount) {
+        if (!isOpen(connection)) {
+            return false;
+        }
+        long nowNanos = System.nanoTime();
+        if (connection.requestBytes == 0) {
+            connection.requestStartNanos = nowNanos;
+        }
+        setRequestBytes(connection, connection.requestBytes + byteCount);
+        while (chargedBytes > limits.maxRequestBytes()) {
+            evictConnection(Stream.concat(waiting.stream(), served.stream())
+                    .max(Comparator.comparingDouble(
+                            other -> (double) other.getChargedBytes() * (1 + nowNanos - other.requestStartNanos)))
+                    .orElseThrow());
+        }
+        return isOpen(connection);
+    }
+
+    private synchronized void startServing(Connection connection) {
+        if (waiting.remove(connection)) {
+            served.add(connection);
+        }
+    }
+
+    private synchronized void finishCall(Connection connection) {
+        if (removeConnection(connection)) {
+            connection.decoderBytes = Math.min(connection.getChargedBytes(), MAX_DECODER_BYTES);
+            connection.requestBytes = 0;
+            chargedBytes += connection.decoderBytes;
+            waiting.add(connection);
+        }
+    }
+
+    private synchronized boolean removeConnection(Connection connection) {
+        boolean wasOpen = waiting.remove(connection) || served.remove(connection);
+        chargedBytes -= wasOpen ? connection.getChargedBytes() : 0;
+        return wasOpen;
+    }
+
+    private void evictConnection(Connection connection) {
+        removeConnection(connection);
+        evictionListener.run();
+        // Closing from the first handler skips those that would wait for the client. The task runs outside the lock.
+        connection.channel.eventLoop().execute(() -> {
+            ChannelHandlerContext context = connection.channel.pipeline().context(connection);
+            if (context != null) {
+                context.close();
+            }
+        });
+    }
+
+    private boolean isOpen(Connection connection) {
+        return waiting.contains(connection) || served.contains(connection);
+    }
+
+    private void setRequestBytes(Connection connection, long requestBytes) {
+        chargedBytes -= connection.getChargedBytes();
+        connection.requestBytes = requestBytes;
+        chargedBytes += connection.getChargedBytes();
+    }
+}
