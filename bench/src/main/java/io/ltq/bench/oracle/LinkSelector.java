@@ -8,37 +8,29 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
-import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
 
 /** Selects the terms to which a document links under the rules that do not depend on how it was reached. */
 record LinkSelector(Reachability.Rule rule, QueryPatterns patterns, Collection<Node> seeds) {
-    private static final String SOLID = "http://www.w3.org/ns/solid/terms#";
-    private static final List<String> SEED_PREDICATES = List.of("http://www.w3.org/ns/pim/space#storage");
-    private static final List<String> STRUCTURE_PREDICATES = List.of(
-            "http://www.w3.org/ns/ldp#contains",
-            "http://www.w3.org/2000/01/rdf-schema#seeAlso",
-            SOLID + "publicTypeIndex",
-            SOLID + "privateTypeIndex",
-            SOLID + "instance",
-            SOLID + "instanceContainer");
-
     Stream<Node> selectLinks(Graph graph) {
         return switch (rule) {
             case PATH, QUERY, NONE -> Stream.empty();
-            case MATCH -> selectMatchLinks(graph);
-            case SOLID -> Stream.concat(selectMatchLinks(graph), selectSolidLinks(graph));
+            case MATCH -> streamMatches(graph).flatMap(triple -> Stream.of(triple.getSubject(), triple.getObject()));
+            case SOLID ->
+                Stream.concat(
+                        streamMatches(graph)
+                                .flatMap(triple -> Vocabulary.streamDataTerms(
+                                        triple.getSubject(), triple.getPredicate(), triple.getObject())),
+                        selectSolidLinks(graph));
             case ALL ->
                 graph.stream()
                         .flatMap(triple -> Stream.of(triple.getSubject(), triple.getPredicate(), triple.getObject()));
         };
     }
 
-    private Stream<Node> selectMatchLinks(Graph graph) {
-        return patterns.getPatterns().stream()
-                .flatMap(pattern -> findMatches(graph, pattern))
-                .flatMap(triple -> Stream.of(triple.getSubject(), triple.getObject()));
+    private Stream<Triple> streamMatches(Graph graph) {
+        return patterns.getPatterns().stream().flatMap(pattern -> findMatches(graph, pattern));
     }
 
     /** A triple matches a property path if it can be any one step of it. */
@@ -65,13 +57,7 @@ record LinkSelector(Reachability.Rule rule, QueryPatterns patterns, Collection<N
 
     private Stream<Node> selectSolidLinks(Graph graph) {
         return Stream.concat(
-                        findTriples(graph, SEED_PREDICATES).filter(triple -> seeds.contains(triple.getSubject())),
-                        findTriples(graph, STRUCTURE_PREDICATES))
-                .map(Triple::getObject);
-    }
-
-    private static Stream<Triple> findTriples(Graph graph, List<String> predicates) {
-        return predicates.stream()
-                .flatMap(predicate -> graph.stream(Node.ANY, NodeFactory.createURI(predicate), Node.ANY));
+                seeds.stream().flatMap(seed -> Vocabulary.findObjects(graph, seed, List.of(Vocabulary.STORAGE))),
+                Vocabulary.findObjects(graph, Node.ANY, Vocabulary.POD_STRUCTURE));
     }
 }

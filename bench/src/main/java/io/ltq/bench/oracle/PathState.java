@@ -1,7 +1,9 @@
 package io.ltq.bench.oracle;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.jena.graph.Graph;
@@ -31,29 +33,45 @@ final class PathState {
 
     private final List<Step> steps = new ArrayList<>();
     private final List<PathState> epsilonTargets = new ArrayList<>();
+    private boolean isGraphName;
+
+    /** Declares that the terms in this state are values of a variable after GRAPH. */
+    void markAsGraphName() {
+        isGraphName = true;
+    }
+
+    /** Returns whether this state's epsilon closure has a state that was marked by {@link #markAsGraphName}. */
+    boolean reachesGraphName() {
+        return collectStates(false).stream().anyMatch(state -> state.isGraphName);
+    }
 
     /** Returns the steps that leave this state's epsilon closure. */
     List<Step> listNextSteps() {
-        List<Step> nextSteps = new ArrayList<>();
-        collectSteps(new HashSet<>(), false, nextSteps);
-        return nextSteps;
+        return listSteps(collectStates(false));
     }
 
     /** Returns the steps at any distance from this state. */
     List<Step> listAllSteps() {
-        List<Step> allSteps = new ArrayList<>();
-        collectSteps(new HashSet<>(), true, allSteps);
-        return allSteps;
+        return listSteps(collectStates(true));
     }
 
-    private void collectSteps(Set<PathState> visitedStates, boolean isTransitive, List<Step> collectedSteps) {
-        if (visitedStates.add(this)) {
-            collectedSteps.addAll(steps);
-            epsilonTargets.forEach(target -> target.collectSteps(visitedStates, isTransitive, collectedSteps));
-            if (isTransitive) {
-                steps.forEach(step -> step.target().collectSteps(visitedStates, true, collectedSteps));
+    private static List<Step> listSteps(Set<PathState> states) {
+        return states.stream().flatMap(state -> state.steps.stream()).toList();
+    }
+
+    private Set<PathState> collectStates(boolean followsSteps) {
+        Set<PathState> states = new LinkedHashSet<>();
+        Deque<PathState> pendingStates = new ArrayDeque<>(List.of(this));
+        while (!pendingStates.isEmpty()) {
+            PathState state = pendingStates.remove();
+            if (states.add(state)) {
+                pendingStates.addAll(state.epsilonTargets);
+                if (followsSteps) {
+                    state.steps.forEach(step -> pendingStates.add(step.target()));
+                }
             }
         }
+        return states;
     }
 
     void addStep(Node predicate, List<Node> excluded, boolean isForward, PathState target) {

@@ -26,6 +26,9 @@ final class QueryChains {
 
     private void extendChain(PathState state, Node node) {
         visitedNodes.add(node);
+        if (patterns.isGraphVariable(node)) {
+            state.markAsGraphName();
+        }
         for (TriplePath pattern : patterns.getPatterns()) {
             if (usedPatterns.add(pattern)) {
                 if (pattern.getSubject().equals(node)) {

@@ -11,6 +11,7 @@ import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.OpVisitorBase;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
+import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpPath;
 import org.apache.jena.sparql.algebra.op.OpTable;
@@ -24,6 +25,7 @@ public final class QueryPatterns {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
     private final Map<Node, Set<Var>> variablesByValue = new HashMap<>();
     private final Set<Var> assignedVariables = new HashSet<>();
+    private final Set<Node> graphNames = new HashSet<>();
 
     public QueryPatterns(Query query) {
         Walker.walk(Algebra.compile(query), new Collector(), new ExprVisitorBase());
@@ -40,6 +42,10 @@ public final class QueryPatterns {
     /** Returns the variables that a VALUES clause binds to {@code value}. */
     Set<Var> getVariablesBoundTo(Node value) {
         return variablesByValue.getOrDefault(value, Set.of());
+    }
+
+    boolean isGraphVariable(Node node) {
+        return node.isVariable() && graphNames.contains(node);
     }
 
     /** Returns whether every value of {@code variable} is the subject or object of a triple that was read. */
@@ -63,6 +69,11 @@ public final class QueryPatterns {
         @Override
         public void visit(OpPath operator) {
             patterns.add(operator.getTriplePath());
+        }
+
+        @Override
+        public void visit(OpGraph operator) {
+            graphNames.add(operator.getNode());
         }
 
         @Override

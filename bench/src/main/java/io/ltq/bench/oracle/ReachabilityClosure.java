@@ -36,6 +36,7 @@ public final class ReachabilityClosure {
     private final Set<Position> visitedPositions = new HashSet<>();
     private final Queue<Position> pendingPositions = new ArrayDeque<>();
     private final Map<PathState, List<PathState.Step>> stepsByState = new HashMap<>();
+    private final Map<PathState, Boolean> namesGraphByState = new HashMap<>();
 
     private ReachabilityClosure(Reachability reachability, DocumentGraphs documents) {
         this.reachability = reachability;
@@ -77,12 +78,28 @@ public final class ReachabilityClosure {
 
     private void expandPosition(Position position) {
         List<PathState.Step> steps = stepsByState.computeIfAbsent(position.state(), PathState::listNextSteps);
-        if (steps.isEmpty() && reachability.rule() != Rule.PATH) {
-            return;
+        Node term = position.term();
+        if (!steps.isEmpty()
+                || reachability.rule() == Rule.PATH
+                || namesGraphByState.computeIfAbsent(position.state(), PathState::reachesGraphName)) {
+            addLink(term);
         }
-        addLink(position.term());
-        takeSteps(position.term(), steps, position.sourceUrl());
-        takeSteps(position.term(), steps, getDocumentUrl(position.term()));
+        takeSteps(term, steps, position.sourceUrl());
+        takeSteps(term, steps, getDocumentUrl(term));
+        if (!steps.isEmpty() && reachability.rule() != Rule.PATH) {
+            for (Node profile : listExtendedProfile(term)) {
+                addLink(profile);
+                takeSteps(term, steps, getDocumentUrl(profile));
+            }
+        }
+    }
+
+    private List<Node> listExtendedProfile(Node term) {
+        String url = getDocumentUrl(term);
+        return url == null || !isInScope(url)
+                ? List.of()
+                : Vocabulary.findObjects(documents.getGraph(url), term, Vocabulary.EXTENDED_PROFILE)
+                        .toList();
     }
 
     private void takeSteps(Node term, List<PathState.Step> steps, @Nullable String url) {

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
-import org.apache.jena.vocabulary.RDF;
 
 /** Applies the defaults of docs/reachability.md to a request. */
 public final class RequestDefaults {
@@ -49,13 +48,11 @@ public final class RequestDefaults {
                 requested == null ? null : requested.within());
     }
 
-    /** Returns the terms in VALUES, the subjects, and the objects except those of {@code rdf:type}. */
     private Stream<Node> streamSeedCandidates() {
         return Stream.concat(
                 patterns.getValuesTerms().stream(),
                 patterns.getPatterns().stream()
-                        .flatMap(pattern -> RDF.Nodes.type.equals(pattern.getPredicate())
-                                ? Stream.of(pattern.getSubject())
-                                : Stream.of(pattern.getSubject(), pattern.getObject())));
+                        .flatMap(pattern -> Vocabulary.streamDataTerms(
+                                pattern.getSubject(), pattern.getPredicate(), pattern.getObject())));
     }
 }

@@ -3,6 +3,7 @@ package io.ltq.bench.oracle;
 import static io.ltq.bench.oracle.TestDocuments.BASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reachability.Rule;
 import java.util.List;
@@ -58,6 +59,39 @@ class ReachabilityClosureTest {
                 .containsExactlyInAnyOrder(expectedNames.split(" "));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            QUERY; <a#me> :knows ?f; a more
+            QUERY; <a#me> :knows ?f . ?f :post ?p . ?p :text ?t; a more b card post1 post2
+            QUERY; <a#me> :album ?d GRAPH ?d { ?s a ?t }; a more album
+            QUERY; <a#me> :album/:part* ?d OPTIONAL { GRAPH ?d { ?s a ?t } }; a more album about photo
+            QUERY; <a#me> :album ?d GRAPH ?other { ?s a ?t }; a more
+            SOLID; ?x a ?type . ?y solid:forClass ?class; a more deeper preferences unrelated registration
+            MATCH; ?x a ?type; a Person
+            """)
+    void followsExtendedProfilesAndGraphNames(Rule rule, String pattern, String expectedNames) {
+        DocumentGraphs documents = TestDocuments.parseDocuments(Map.of(
+                "a", """
+                     <#me> a <Person>; rdfs:seeAlso <more>; :album <album>; pim:preferencesFile <preferences> .
+                     <#other> foaf:isPrimaryTopicOf <unrelated> . <registration> solid:forClass <Image> .""",
+                "more", "<a#me> :knows <b#me>; rdfs:seeAlso <deeper> .",
+                "b", "<#me> foaf:isPrimaryTopicOf <card>; :post <post1> .",
+                "card", "<b#me> :post <post2> .",
+                "album", "<> :part <photo>; rdfs:seeAlso <about> ."));
+
+        assertThat(computeNames("SELECT * { " + pattern + " }", Reachability.ofRule(rule), documents))
+                .containsExactlyInAnyOrder(expectedNames.split(" "));
+    }
+
+    @Test
+    void derivesNoSeedFromClass() {
+        String sparql = "SELECT * { <a#me> a <Person> . ?registration solid:forClass <Image> }";
+
+        assertThat(new RequestDefaults(QueryRequest.newBuilder(sparql).build(), TestDocuments.parseQuery(sparql))
+                        .resolveSeeds())
+                .containsExactly(BASE + "a#me");
+    }
+
     @Test
     void narrowsLinksButNotSeedsOrRedirectTargets() {
         Reachability narrowed = new Reachability(Rule.ALL, null, List.of(BASE + "o", BASE + "v"));
@@ -80,6 +114,10 @@ class ReachabilityClosureTest {
     private static List<String> computeNames(String sparql, Reachability reachability) {
         DocumentGraphs documents = TestDocuments.parseDocuments(WEB);
         documents.addRedirect(BASE + "old", BASE + "new");
+        return computeNames(sparql, reachability, documents);
+    }
+
+    private static List<String> computeNames(String sparql, Reachability reachability, DocumentGraphs documents) {
         return ReachabilityClosure.computeUrls(
                         TestDocuments.parseQuery(sparql), List.of(BASE + "a#me"), reachability, documents)
                 .stream()

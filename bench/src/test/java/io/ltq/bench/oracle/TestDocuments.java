@@ -9,7 +9,13 @@ import org.apache.jena.query.QueryFactory;
 /** Builds documents and queries whose relative IRIs resolve against {@link #BASE}. */
 final class TestDocuments {
     static final String BASE = "http://pod.test/";
-    private static final String PREFIX = "PREFIX : <http://pod.test/vocabulary#> ";
+    private static final String PREFIX = """
+            PREFIX : <http://pod.test/vocabulary#>
+            PREFIX foaf: <http://xmlns.com/foaf/0.1/>
+            PREFIX pim: <http://www.w3.org/ns/pim/space#>
+            PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+            PREFIX solid: <http://www.w3.org/ns/solid/terms#>
+            """;
 
     private TestDocuments() {}
 
