@@ -8,7 +8,7 @@ export type Bindings = Partial<Record<string, RdfTerm>>;
 
 export type Completeness = "complete" | "partial";
 
-export type Rule = "query" | "path" | "match" | "solid" | "all" | "none";
+export type Rule = "query" | "demand" | "path" | "match" | "solid" | "all" | "none";
 
 export interface Reachability {
   rule?: Rule;
@@ -16,6 +16,8 @@ export interface Reachability {
   path?: string;
   /** URL prefixes that narrow the rule. */
   within?: string[];
+  /** The SPARQL queries whose `?link` terms the rule `demand` follows. Set by the engine. */
+  linkQueries?: string[];
 }
 
 export type PodCredential =
@@ -50,7 +52,7 @@ export type SkipReason =
 
 export type Reason = FailureReason | SkipReason | "anonymous_copy";
 
-export type ManifestEntry = { url: string; discoveredFrom?: string } & (
+export type ManifestEntry = { url: string; discoveredFrom?: string; speculative?: true } & (
   | { outcome: "read"; sha256: string; access: "anonymous" | "credentialed"; fetchedAt: string; reason?: "anonymous_copy" }
   | { outcome: "redirected"; location: string }
   | { outcome: "denied" | "absent"; httpStatus: number }

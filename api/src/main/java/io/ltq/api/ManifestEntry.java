@@ -2,7 +2,11 @@ package io.ltq.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/http-api.md. */
+/**
+ * One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/http-api.md.
+ *
+ * @param speculative true if the {@code demand} rule does not demand this URL over the documents read, else null
+ */
 public record ManifestEntry(
         String url,
         Outcome outcome,
@@ -14,4 +18,5 @@ public record ManifestEntry(
         @Nullable Integer httpStatus,
         @Nullable String contentType,
         @Nullable Reason reason,
-        @Nullable String detail) {}
+        @Nullable String detail,
+        @Nullable Boolean speculative) {}

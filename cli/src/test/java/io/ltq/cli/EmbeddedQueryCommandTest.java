@@ -191,6 +191,13 @@ class EmbeddedQueryCommandTest {
     }
 
     @Test
+    void explainsCountOfZero() {
+        String query = "SELECT (COUNT(*) AS ?count) { <" + origin + "/alice/card#me> <urn:example:missing> ?note }";
+
+        assertThat(runQuery(query).errorOutput()).contains("No triple matched", "urn:example:missing", "--rule solid");
+    }
+
+    @Test
     void readsQueryFileWithByteOrderMarkAndCrlf() throws IOException {
         Path queryFile = Files.writeString(
                 directory.resolve("query.rq"),

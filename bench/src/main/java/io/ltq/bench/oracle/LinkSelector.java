@@ -15,7 +15,7 @@ import org.apache.jena.sparql.core.TriplePath;
 record LinkSelector(Reachability.Rule rule, QueryPatterns patterns, Collection<Node> seeds) {
     Stream<Node> selectLinks(Graph graph) {
         return switch (rule) {
-            case PATH, QUERY, NONE -> Stream.empty();
+            case PATH, QUERY, DEMAND, NONE -> Stream.empty();
             case MATCH -> streamMatches(graph).flatMap(triple -> Stream.of(triple.getSubject(), triple.getObject()));
             case SOLID ->
                 Stream.concat(

@@ -72,7 +72,7 @@ public final class EventPrinter {
             status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
         }
         end.unreadSeeds().forEach(seed -> status.println("The seed " + Terminal.escapeText(seed) + " was not read."));
-        if (end.rowCount() == 0 && end.counts().getOrDefault(Outcome.READ, 0) > 0) {
+        if (end.counts().getOrDefault(Outcome.READ, 0) > 0) {
             end.unmatchedPatterns()
                     .forEach(pattern -> status.println("No triple matched " + Terminal.escapeText(pattern)));
         }

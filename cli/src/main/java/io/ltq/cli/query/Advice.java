@@ -39,7 +39,9 @@ final class Advice {
             suggestions.add("To read more documents, raise --timeout-ms. A pod is asked for at most 10 a second.");
         }
         Reachability.Rule rule = accepted.reachability().rule();
-        if (end.rowCount() == 0
+        // An aggregate over no solution has one row.
+        if ((end.rowCount() == 0
+                        || (end.rowCount() == 1 && !end.unmatchedPatterns().isEmpty()))
                 && end.status() == Completeness.COMPLETE
                 && end.unreadSeeds().isEmpty()
                 && rule != Reachability.Rule.ALL) {

@@ -41,7 +41,7 @@ final class RequestOptions {
     @Option(
             names = "--rule",
             paramLabel = "RULE",
-            description = "Which links to follow: query (default), path, match, solid, all or none.")
+            description = "Which links to follow: query (default), demand, path, match, solid, all or none.")
     private Reachability.@Nullable Rule rule;
 
     @Option(names = "--path", paramLabel = "PATH", description = "Follow this SPARQL property path from the seeds.")

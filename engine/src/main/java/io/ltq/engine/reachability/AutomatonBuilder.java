@@ -36,16 +36,30 @@ final class AutomatonBuilder {
 
     private record State(List<Step> steps, IntList epsilonTargets) {}
 
+    /** The steps of the states in an epsilon closure, and whether a term in it is fetched. */
+    private record Closure(Set<Step> steps, boolean isFetched) {}
+
     private final List<State> states = new ArrayList<>();
     private final List<PathAutomaton.Start> starts = new ArrayList<>();
     private final Map<Node, Integer> predicateIndexes =
             new LinkedHashMap<>(Map.of(Node.ANY, PathAutomaton.OTHER_PREDICATE));
-    private final Map<Integer, Set<Step>> closureStepsByState = new HashMap<>();
+    private final Map<Integer, Closure> closuresByState = new HashMap<>();
+    private final IntSet fetchedStates = new IntOpenHashSet();
 
     int addState() {
         requireAtMost(states.size() + 1, PathAutomaton.MAX_STATES, "states");
         states.add(new State(new ArrayList<>(), new IntArrayList()));
         return states.size() - 1;
+    }
+
+    /** Makes the terms in {@code state} reachable even if no step goes on from it. */
+    void markFetched(int state) {
+        fetchedStates.add(state);
+    }
+
+    /** Returns whether the terms in {@code state} are reachable. Requires that all steps have been added. */
+    boolean isFetched(int state) {
+        return getClosure(state).isFetched();
     }
 
     void addStart(String seed, int state) {
@@ -90,9 +104,12 @@ final class AutomatonBuilder {
     /**
      * Builds the automaton from the states that a start reaches, merging those that have the same steps.
      *
-     * @param fetchesLastTerms whether a term from which no step goes on is fetched
+     * @param usesExtendedProfiles whether steps also look in the extended profile of their source
      */
-    PathAutomaton buildAutomaton(boolean fetchesLastTerms) {
+    PathAutomaton buildAutomaton(boolean usesExtendedProfiles, List<String> description) {
+        if (usesExtendedProfiles) {
+            addPredicates(Vocabulary.PROFILE_PREDICATES);
+        }
         StateNumbering numbering = new StateNumbering();
         List<PathAutomaton.Start> builtStarts = starts.stream()
                 .map(start -> new PathAutomaton.Start(start.seed(), numbering.numberState(start.state())))
@@ -102,7 +119,7 @@ final class AutomatonBuilder {
         while (transitionsByState.size() < numbering.stepsByNumber.size()) {
             Set<PathAutomaton.Transition> transitions = new LinkedHashSet<>();
             for (Step step : numbering.stepsByNumber.get(transitionsByState.size())) {
-                if (fetchesLastTerms || !getClosureSteps(step.target()).isEmpty()) {
+                if (isFetched(step.target())) {
                     requireAtMost(++transitionCount, MAX_TRANSITIONS, "transitions");
                     transitions.add(
                             new PathAutomaton.Transition(toSymbols(step), numbering.numberState(step.target())));
@@ -110,7 +127,12 @@ final class AutomatonBuilder {
             }
             transitionsByState.add(List.copyOf(transitions));
         }
-        return new PathAutomaton(List.copyOf(predicateIndexes.keySet()), transitionsByState, builtStarts);
+        BitSet profileStates = new BitSet();
+        for (int state = 0; usesExtendedProfiles && state < transitionsByState.size(); state++) {
+            profileStates.set(state, !numbering.stepsByNumber.get(state).isEmpty());
+        }
+        return new PathAutomaton(
+                List.copyOf(predicateIndexes.keySet()), transitionsByState, builtStarts, profileStates, description);
     }
 
     /** Assigns the numbers of the built automaton's states. */
@@ -119,7 +141,7 @@ final class AutomatonBuilder {
         final Map<Set<Step>, Integer> numbersBySteps = new HashMap<>();
 
         int numberState(int state) {
-            return numbersBySteps.computeIfAbsent(getClosureSteps(state), steps -> {
+            return numbersBySteps.computeIfAbsent(getClosure(state).steps(), steps -> {
                 stepsByNumber.add(steps);
                 return stepsByNumber.size() - 1;
             });
@@ -142,18 +164,21 @@ final class AutomatonBuilder {
     }
 
     private void addStep(int source, Step step) {
-        step.predicates().forEach(predicate -> predicateIndexes.putIfAbsent(predicate, predicateIndexes.size()));
-        requireAtMost(predicateIndexes.size() - 1, PathAutomaton.MAX_PREDICATES - 1, "predicates");
+        addPredicates(step.predicates());
         states.get(source).steps().add(step);
+    }
+
+    private void addPredicates(List<Node> predicates) {
+        predicates.forEach(predicate -> predicateIndexes.putIfAbsent(predicate, predicateIndexes.size()));
+        requireAtMost(predicateIndexes.size() - 1, PathAutomaton.MAX_PREDICATES - 1, "predicates");
     }
 
     private void addEpsilon(int source, int target) {
         states.get(source).epsilonTargets().add(target);
     }
 
-    /** Returns the steps of the states in the epsilon closure of {@code state}. */
-    private Set<Step> getClosureSteps(int state) {
-        return closureStepsByState.computeIfAbsent(state, unused -> {
+    private Closure getClosure(int state) {
+        return closuresByState.computeIfAbsent(state, unused -> {
             Set<Step> steps = new LinkedHashSet<>();
             IntSet closure = new IntOpenHashSet();
             IntArrayList stack = IntArrayList.of(state);
@@ -164,7 +189,7 @@ final class AutomatonBuilder {
                     stack.addAll(states.get(member).epsilonTargets());
                 }
             }
-            return steps;
+            return new Closure(steps, !steps.isEmpty() || closure.intStream().anyMatch(fetchedStates::contains));
         });
     }
 

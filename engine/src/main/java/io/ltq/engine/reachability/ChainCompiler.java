@@ -1,7 +1,10 @@
 package io.ltq.engine.reachability;
 
+import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,12 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.shared.PrefixMapping;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 
 /**
  * Compiles the {@code query} rule: the chains of triple patterns that start at a seed, use no pattern and visit no
- * variable twice, and stop at a constant.
+ * variable twice, and stop at a constant. A term is fetched if a chain goes on from it or its variable follows GRAPH.
  *
  * <p>The continuations of a chain depend only on its last variable and on the patterns still connected to that
  * variable, so chains that agree in both share a state. An acyclic query thus has at most two states per pattern.
@@ -23,14 +27,21 @@ import org.apache.jena.sparql.core.Var;
 final class ChainCompiler {
     private record ChainEnd(Node variable, BitSet usablePatterns) {}
 
+    private record Link(TriplePath pattern, boolean isInverse, int targetState) {}
+
     private final AutomatonBuilder builder = new AutomatonBuilder();
     private final Map<ChainEnd, Integer> statesByChainEnd = new HashMap<>();
     private final Map<Node, BitSet> patternsByTerm = new HashMap<>();
+    private final List<Link> links = new ArrayList<>();
+    private final QueryPatterns query;
     private final List<TriplePath> patterns;
+    private final PrefixMapping prefixes;
     private final int constantState = builder.addState();
 
-    private ChainCompiler(List<TriplePath> patterns) {
-        this.patterns = patterns;
+    private ChainCompiler(QueryPatterns query, PrefixMapping prefixes) {
+        this.query = query;
+        this.patterns = query.getPatterns();
+        this.prefixes = prefixes;
         for (int index = 0; index < patterns.size(); index++) {
             TriplePath pattern = patterns.get(index);
             if (!pattern.getSubject().isVariable() || !pattern.getSubject().equals(pattern.getObject())) {
@@ -40,13 +51,13 @@ final class ChainCompiler {
         }
     }
 
-    static PathAutomaton compileChains(QueryPatterns query, List<String> seeds) {
-        ChainCompiler compiler = new ChainCompiler(query.getPatterns());
-        seeds.forEach(seed -> compiler.addSeed(seed, query));
-        return compiler.builder.buildAutomaton(false);
+    static PathAutomaton compileChains(QueryPatterns query, List<String> seeds, PrefixMapping prefixes) {
+        ChainCompiler compiler = new ChainCompiler(query, prefixes);
+        seeds.forEach(compiler::addSeed);
+        return compiler.builder.buildAutomaton(true, compiler.describeLinks());
     }
 
-    private void addSeed(String seed, QueryPatterns query) {
+    private void addSeed(String seed) {
         Node seedNode = NodeFactory.createURI(seed);
         BitSet allPatterns = new BitSet();
         allPatterns.set(0, patterns.size());
@@ -69,6 +80,9 @@ final class ChainCompiler {
         if (state == null) {
             state = builder.addState();
             statesByChainEnd.put(chainEnd, state);
+            if (query.isGraphName(term)) {
+                builder.markFetched(state);
+            }
             addContinuations(term, state, chainEnd.usablePatterns());
         }
         return state;
@@ -92,11 +106,31 @@ final class ChainCompiler {
     }
 
     private void addPattern(TriplePath pattern, boolean isInverse, int source, int target) {
+        links.add(new Link(pattern, isInverse, target));
         if (pattern.isTriple() && pattern.getPredicate().isVariable()) {
             builder.addWildcardStep(isInverse, source, target);
         } else {
             builder.addPath(pattern.getPath(), isInverse, source, target);
         }
+    }
+
+    /** Names each variable that is fetched, with the pattern that finds it, nearest to a seed first. */
+    private List<String> describeLinks() {
+        return links.stream()
+                .sorted(Comparator.comparingInt(Link::targetState))
+                .filter(link ->
+                        builder.isFetched(link.targetState()) || !link.pattern().isTriple())
+                .map(this::describeLink)
+                .distinct()
+                .toList();
+    }
+
+    private String describeLink(Link link) {
+        TriplePath pattern = link.pattern();
+        String target = builder.isFetched(link.targetState())
+                ? PatternFormatter.formatNode(link.isInverse() ? pattern.getSubject() : pattern.getObject(), prefixes)
+                : "any inner nodes";
+        return target + " from " + PatternFormatter.formatPattern(pattern, prefixes);
     }
 
     private BitSet findConnectedPatterns(Node variable, BitSet usablePatterns) {

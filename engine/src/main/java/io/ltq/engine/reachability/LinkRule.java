@@ -4,6 +4,6 @@ import java.util.List;
 
 /** Decides which terms of the documents read are links. */
 public sealed interface LinkRule permits PathAutomaton, PatternRule {
-    /** Describes the rule, one line per transition or pattern. */
+    /** Describes the rule, one line per kind of link. */
     List<String> describeLinks();
 }

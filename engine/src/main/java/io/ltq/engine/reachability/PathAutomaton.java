@@ -1,10 +1,7 @@
 package io.ltq.engine.reachability;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 
 /**
@@ -33,11 +30,20 @@ public final class PathAutomaton implements LinkRule {
     private final List<Node> predicates;
     private final List<List<Transition>> transitionsByState;
     private final List<Start> starts;
+    private final BitSet profileStates;
+    private final List<String> description;
 
-    PathAutomaton(List<Node> predicates, List<List<Transition>> transitionsByState, List<Start> starts) {
+    PathAutomaton(
+            List<Node> predicates,
+            List<List<Transition>> transitionsByState,
+            List<Start> starts,
+            BitSet profileStates,
+            List<String> description) {
         this.predicates = List.copyOf(predicates);
         this.transitionsByState = List.copyOf(transitionsByState);
         this.starts = List.copyOf(starts);
+        this.profileStates = profileStates;
+        this.description = List.copyOf(description);
     }
 
     /** Returns the symbol of a step from subject to object or, if {@code isInverse}, from object to subject. */
@@ -70,17 +76,19 @@ public final class PathAutomaton implements LinkRule {
         return starts;
     }
 
+    /** Returns whether a step from a term in {@code state} also looks in the term's extended profile. */
+    public boolean usesExtendedProfile(int state) {
+        return profileStates.get(state);
+    }
+
+    /** Returns the predicates that link a term to its extended profile; none if no state uses it. */
+    public List<Node> getProfilePredicates() {
+        return profileStates.isEmpty() ? List.of() : Vocabulary.PROFILE_PREDICATES;
+    }
+
     @Override
     public List<String> describeLinks() {
-        List<String> lines = new ArrayList<>();
-        starts.forEach(start -> lines.add("<" + start.seed() + "> starts in state " + start.state()));
-        for (int state = 0; state < getStateCount(); state++) {
-            for (Transition transition : getTransitions(state)) {
-                lines.add("state " + state + " -> " + transition.targetState() + " on "
-                        + describeSymbols(transition.symbols()));
-            }
-        }
-        return lines;
+        return description;
     }
 
     /** Returns the length of the longest walk from a seed, or {@code maxDepth} if that is less. */
@@ -97,23 +105,5 @@ public final class PathAutomaton implements LinkRule {
             }
         }
         return maxDepth;
-    }
-
-    /** All symbols of a transition have one direction, and there is one symbol unless the step is a negated set. */
-    private String describeSymbols(BitSet symbols) {
-        int firstSymbol = symbols.nextSetBit(0);
-        boolean isInverse = isInverse(firstSymbol);
-        String direction = isInverse ? "^" : "";
-        if (getPredicateIndex(firstSymbol) != OTHER_PREDICATE) {
-            return direction + describePredicate(getPredicateIndex(firstSymbol));
-        }
-        return IntStream.range(1, predicates.size())
-                .filter(index -> !symbols.get(toSymbol(index, isInverse)))
-                .mapToObj(this::describePredicate)
-                .collect(Collectors.joining("|", direction + "!(", ")"));
-    }
-
-    private String describePredicate(int index) {
-        return "<" + predicates.get(index).getURI() + ">";
     }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
@@ -22,19 +23,11 @@ public record PatternRule(List<LinkPattern> patterns) implements LinkRule {
     private static final Var PREDICATE = Var.alloc("p");
     private static final Var OBJECT = Var.alloc("o");
 
+    private static final List<Integer> SUBJECT_POSITION = List.of(0);
     private static final List<Integer> OBJECT_POSITION = List.of(2);
     private static final List<Integer> END_POSITIONS = List.of(0, 2);
     private static final List<Integer> ALL_POSITIONS = List.of(0, 1, 2);
     private static final List<String> POSITION_NAMES = List.of("subject", "predicate", "object");
-
-    private static final String STORAGE_PREDICATE = "http://www.w3.org/ns/pim/space#storage";
-    private static final List<String> SOLID_PREDICATES = List.of(
-            "http://www.w3.org/ns/ldp#contains",
-            "http://www.w3.org/2000/01/rdf-schema#seeAlso",
-            "http://www.w3.org/ns/solid/terms#publicTypeIndex",
-            "http://www.w3.org/ns/solid/terms#privateTypeIndex",
-            "http://www.w3.org/ns/solid/terms#instance",
-            "http://www.w3.org/ns/solid/terms#instanceContainer");
 
     /**
      * In a triple that matches {@code triple} and has none of {@code excludedPredicates}, the terms at
@@ -64,9 +57,23 @@ public record PatternRule(List<LinkPattern> patterns) implements LinkRule {
     }
 
     static PatternRule compileSolid(QueryPatterns query, List<String> seeds) {
-        List<LinkPattern> patterns = new ArrayList<>(compileMatch(query).patterns());
-        seeds.forEach(seed -> patterns.add(createObjectPattern(NodeFactory.createURI(seed), STORAGE_PREDICATE)));
-        SOLID_PREDICATES.forEach(predicate -> patterns.add(createObjectPattern(SUBJECT, predicate)));
+        List<LinkPattern> patterns = new ArrayList<>();
+        for (LinkPattern match : compileMatch(query).patterns()) {
+            List<Node> excludedPredicates = new ArrayList<>(match.excludedPredicates());
+            excludedPredicates.addAll(Vocabulary.CLASS_PREDICATES);
+            Node predicate = match.triple().getPredicate();
+            if (predicate.isVariable() || Vocabulary.CLASS_PREDICATES.contains(predicate)) {
+                patterns.add(new LinkPattern(match.triple(), match.excludedPredicates(), SUBJECT_POSITION));
+            }
+            if (predicate.isVariable()) {
+                patterns.add(new LinkPattern(match.triple(), excludedPredicates, OBJECT_POSITION));
+            } else if (!Vocabulary.CLASS_PREDICATES.contains(predicate)) {
+                patterns.add(match);
+            }
+        }
+        seeds.forEach(seed -> patterns.add(createObjectPattern(NodeFactory.createURI(seed), Vocabulary.STORAGE)));
+        Stream.concat(Vocabulary.POD_PREDICATES.stream(), Vocabulary.PROFILE_PREDICATES.stream())
+                .forEach(predicate -> patterns.add(createObjectPattern(SUBJECT, predicate)));
         return new PatternRule(List.copyOf(patterns));
     }
 
@@ -81,9 +88,8 @@ public record PatternRule(List<LinkPattern> patterns) implements LinkRule {
                 + (pattern.excludedPredicates().isEmpty() ? "" : " except " + pattern.excludedPredicates());
     }
 
-    private static LinkPattern createObjectPattern(Node subject, String predicate) {
-        return new LinkPattern(
-                Triple.create(subject, NodeFactory.createURI(predicate), OBJECT), List.of(), OBJECT_POSITION);
+    private static LinkPattern createObjectPattern(Node subject, Node predicate) {
+        return new LinkPattern(Triple.create(subject, predicate, OBJECT), List.of(), OBJECT_POSITION);
     }
 
     /** A triple matches a property path if it can be one of the path's steps. */

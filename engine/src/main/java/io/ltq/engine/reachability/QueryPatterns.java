@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,17 +19,18 @@ import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.syntax.ElementBind;
 import org.apache.jena.sparql.syntax.ElementData;
 import org.apache.jena.sparql.syntax.ElementFilter;
+import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.sparql.syntax.ElementSubQuery;
 import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.apache.jena.sparql.syntax.ElementVisitorBase;
 import org.apache.jena.sparql.syntax.ElementWalker;
-import org.apache.jena.vocabulary.RDF;
 
 /** The distinct triple patterns and the VALUES terms of all groups of a query, subqueries and EXISTS included. */
 final class QueryPatterns extends ElementVisitorBase {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
     private final Map<Node, Set<Var>> variablesByValue = new LinkedHashMap<>();
+    private final Set<Node> graphNames = new HashSet<>();
 
     QueryPatterns(Query query) {
         visitQuery(query);
@@ -43,12 +45,19 @@ final class QueryPatterns extends ElementVisitorBase {
         return variablesByValue.getOrDefault(value, Set.of());
     }
 
-    /** Returns the terms in subject or object position or in VALUES; objects of rdf:type only if requested. */
+    /** Returns whether {@code term} follows GRAPH. */
+    boolean isGraphName(Node term) {
+        return graphNames.contains(term);
+    }
+
+    /** Returns the terms in subject or object position or in VALUES; classes only if requested. */
     Set<Node> listTerms(boolean includesClasses) {
         Set<Node> terms = new LinkedHashSet<>();
         for (TriplePath pattern : patterns) {
             terms.add(pattern.getSubject());
-            if (includesClasses || !RDF.Nodes.type.equals(pattern.getPredicate())) {
+            if (includesClasses
+                    || !pattern.isTriple()
+                    || !Vocabulary.CLASS_PREDICATES.contains(pattern.getPredicate())) {
                 terms.add(pattern.getObject());
             }
         }
@@ -64,6 +73,11 @@ final class QueryPatterns extends ElementVisitorBase {
     @Override
     public void visit(ElementTriplesBlock block) {
         block.patternElts().forEachRemaining(triple -> patterns.add(new TriplePath(triple)));
+    }
+
+    @Override
+    public void visit(ElementNamedGraph graph) {
+        graphNames.add(graph.getGraphNameNode());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.ErrorCode;
@@ -14,8 +15,11 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryException;
+import org.apache.jena.shared.PrefixMapping;
+import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.path.Path;
 import org.apache.jena.sparql.path.PathParser;
+import org.apache.jena.sparql.path.PathWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request's seeds and reachability rule, applies their defaults and compiles them. */
@@ -41,8 +45,10 @@ public final class RuleCompiler {
         Reachability reachability = applyDefaultRule(request.reachability(), patterns, seeds);
         validateRule(reachability);
         LinkRule links = switch (requireNonNull(reachability.rule())) {
-            case PATH -> compilePath(parsePath(requireNonNull(reachability.path()), query), seeds);
-            case QUERY -> ChainCompiler.compileChains(patterns, seeds);
+            case PATH ->
+                compilePath(parsePath(requireNonNull(reachability.path()), query), seeds, query.getPrefixMapping());
+            case QUERY -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
+            case DEMAND -> throw new LtqException(ErrorCode.INVALID_REQUEST, "rule \"demand\" is not supported yet");
             case MATCH -> PatternRule.compileMatch(patterns);
             case SOLID -> PatternRule.compileSolid(patterns, seeds);
             case ALL -> PatternRule.compileAll();
@@ -117,12 +123,15 @@ public final class RuleCompiler {
         }
     }
 
-    private static PathAutomaton compilePath(Path path, List<String> seeds) {
+    private static PathAutomaton compilePath(Path path, List<String> seeds, PrefixMapping prefixes) {
         AutomatonBuilder builder = new AutomatonBuilder();
         int startState = builder.addState();
-        builder.addPath(path, false, startState, builder.addState());
+        int endState = builder.addState();
+        builder.markFetched(endState);
+        builder.addPath(path, false, startState, endState);
         seeds.forEach(seed -> builder.addStart(seed, startState));
-        return builder.buildAutomaton(true);
+        return builder.buildAutomaton(
+                false, List.of("every term along " + PathWriter.asString(path, new Prologue(prefixes))));
     }
 
     private static long countCharacters(String text, String characters) {

@@ -55,11 +55,22 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
             String sha256 = HexFormat.of().formatHex(read.copySha256());
             String fetchedAt = Instant.ofEpochMilli(read.fetchedAtMillis()).toString();
             return new ManifestEntry(
-                    url, kind, discoveredFrom, sha256, read.access(), fetchedAt, null, null, null, read.reason(), null);
+                    url,
+                    kind,
+                    discoveredFrom,
+                    sha256,
+                    read.access(),
+                    fetchedAt,
+                    null,
+                    null,
+                    null,
+                    read.reason(),
+                    null,
+                    null);
         }
         if (outcome instanceof DocumentOutcome.Redirected redirect) {
             return new ManifestEntry(
-                    url, kind, discoveredFrom, null, null, null, redirect.location(), null, null, null, null);
+                    url, kind, discoveredFrom, null, null, null, redirect.location(), null, null, null, null, null);
         }
         DocumentOutcome.Unread unread = (DocumentOutcome.Unread) outcome;
         Integer httpStatus = unread.httpStatus() == 0 ? null : unread.httpStatus();
@@ -74,6 +85,7 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                 httpStatus,
                 unread.contentType(),
                 unread.reason(),
-                unread.detail());
+                unread.detail(),
+                null);
     }
 }

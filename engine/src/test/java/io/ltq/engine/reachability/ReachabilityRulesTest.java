@@ -19,6 +19,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReachabilityRulesTest {
+    private static final String PREFIXES = """
+            PREFIX pim: <http://www.w3.org/ns/pim/space#>
+            PREFIX solid: <http://www.w3.org/ns/solid/terms#>
+            PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+            PREFIX foaf: <http://xmlns.com/foaf/0.1/>
+            """;
+
     private final Simulation simulation = new Simulation();
     private final SimulatedWeb web = simulation.getWeb();
 
@@ -82,25 +89,97 @@ class ReachabilityRulesTest {
 
     @Test
     void solidRuleFollowsStorageOfSeedContainersAndTypeIndexes() {
-        String prefixes =
-                "PREFIX pim: <http://www.w3.org/ns/pim/space#> PREFIX solid: <http://www.w3.org/ns/solid/terms#> ";
-        web.putTurtle("card", prefixes + """
+        web.putTurtle("card", PREFIXES + """
                 <card#me> pim:storage <root/> ; solid:publicTypeIndex <index> ; :unused <other> ;
                     <http://www.w3.org/2000/01/rdf-schema#seeAlso> <extra> .
                 <card#friend> pim:storage <foreign/> .""");
         web.putTurtle("root/", "<root/> ldp:contains <root/note> .");
         web.putTurtle("root/note", "<root/note> :topic <topic> .");
-        web.putTurtle("index", prefixes + "[] solid:instance <posts> ; solid:instanceContainer <photos/> .");
+        web.putTurtle("index", PREFIXES + "[] solid:instance <posts> ; solid:instanceContainer <photos/> .");
         assertThat(listReachedPaths(Simulation.createRequest("SELECT * { ?note :topic ?topic }")
                         .setSeeds(List.of(SimulatedWeb.ORIGIN + "card#me"))
                         .setReachability(Reachability.ofRule(Reachability.Rule.SOLID))))
                 .containsExactlyInAnyOrder("card", "root/", "index", "extra", "root/note", "topic", "posts", "photos/");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"GRAPH ?d { ?s a ?t }", "OPTIONAL { GRAPH ?d { ?s a ?t } }"})
+    void queryRuleFetchesGraphVariable(String pattern) {
+        web.putTurtle("photos/", "<photos/> ldp:contains <photos/1>, <photos/2> .");
+        web.putTurtle("photos/1", "<photos/1#it> a :Image .");
+        web.putTurtle("photos/2", "<photos/2#it> a :Video .");
+
+        QueryHandle query = simulation.runQuery("SELECT ?t { <photos/> ldp:contains ?d . " + pattern + " }");
+
+        assertThat(Simulation.listRows(query))
+                .map(row -> row.bindings().get("t").value())
+                .containsExactlyInAnyOrder("urn:ex:Image", "urn:ex:Video");
+    }
+
+    @Test
+    void queryRuleReadsExtendedProfiles() {
+        web.putTurtle(
+                "a",
+                PREFIXES
+                        + "<a#me> :knows <b#me>, <c#me>, <a#twin> ; rdfs:seeAlso <a2> . <a#twin> rdfs:seeAlso <twin> .");
+        web.putTurtle("a2", "<a#me> :knows <d#me>, <d#you>, <moved#me> .");
+        web.putTurtle("twin", "<a#twin> :name 'Twin' .");
+        web.putTurtle("b", "<b#me> :name 'B' .");
+        web.putTurtle("c", PREFIXES + "<c#me> foaf:isPrimaryTopicOf <c2> . <c#other> rdfs:seeAlso <unrelated> .");
+        web.putTurtle("c2", PREFIXES + "<c#me> :name 'C' ; rdfs:seeAlso <second-hop> .");
+        web.putTurtle("d", PREFIXES + "<d#me> rdfs:seeAlso <d2> . <d#you> rdfs:seeAlso <d3> .");
+        web.putTurtle("d2", "<d#me> :name 'D' .");
+        web.putTurtle("d3", "<d#you> :name 'You' .");
+        web.putResponse("moved", SimulatedWeb.createRedirect("e"));
+        web.putTurtle("e", PREFIXES + "<moved#me> rdfs:seeAlso <e2> .");
+        web.putTurtle("e2", "<moved#me> :name 'E' .");
+
+        QueryHandle query = simulation.runQuery("SELECT ?name { <a#me> :knows ?friend . ?friend :name ?name }");
+
+        assertThat(Simulation.listRows(query))
+                .map(row -> row.bindings().get("name").value())
+                .containsExactlyInAnyOrder("Twin", "B", "C", "D", "You", "E");
+        assertThat(web.getRequestedPaths()).doesNotContain("unrelated", "second-hop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "?note a <Note>",
+                "?note a ?class",
+                "?note solid:forClass <Image>",
+                "?note ?p ?class",
+                "?note a/:p? ?class"
+            })
+    void solidRuleFollowsPreferencesAndProfilesButNoClass(String pattern) {
+        web.putTurtle("card", PREFIXES + """
+                <card#me> pim:preferencesFile <preferences> ; foaf:isPrimaryTopicOf <profile> .
+                <note> a <Note> ; solid:forClass <Image> .""");
+
+        assertThat(listReachedPaths(Simulation.createRequest(PREFIXES + "SELECT * { " + pattern + " }")
+                        .setSeeds(List.of(SimulatedWeb.ORIGIN + "card#me"))
+                        .setReachability(Reachability.ofRule(Reachability.Rule.SOLID))))
+                .containsExactlyInAnyOrder("card", "preferences", "profile", "note");
+    }
+
+    @Test
+    void describesQueryRuleInVariablesAndPrefixesOfQuery() {
+        PreparedQuery query = prepareQuery(Simulation.createRequest(
+                "SELECT * { <a> :follows ?friend . ?friend :post ?post . ?post :image ?image }"));
+
+        assertThat(query.describePlan()).startsWith("""
+                Reachability: query
+                  ?friend from <https://pods.test/a> :follows ?friend
+                  ?post from ?friend :post ?post
+                Operators:""");
+    }
+
     @Test
     void defaultSeedsAreHttpIrisExceptClasses() {
-        PreparedQuery query = prepareQuery(Simulation.createRequest(
-                "SELECT * { <a#me> <predicate> <b> ; a <Class> ; :p <urn:x>, 'text' } VALUES ?v { <c> }"));
+        PreparedQuery query = prepareQuery(
+                Simulation.createRequest(
+                        PREFIXES
+                                + "SELECT * { <a#me> <predicate> <b> ; a <Class> ; solid:forClass <Image> ; :p <urn:x>, 'text' } VALUES ?v { <c> }"));
         assertThat(query.getSeeds())
                 .containsExactly(SimulatedWeb.ORIGIN + "a#me", SimulatedWeb.ORIGIN + "b", SimulatedWeb.ORIGIN + "c");
         assertThat(query.getReachability().rule()).isEqualTo(Reachability.Rule.QUERY);

@@ -16,6 +16,9 @@ public final class RandomScenario {
     private static final List<String> PREDICATES = List.of(":p", ":q", ":r");
     private static final List<String> SOLID_PREDICATES = List.of(
             "ldp:contains",
+            "a",
+            "<http://www.w3.org/ns/pim/space#preferencesFile>",
+            "<http://xmlns.com/foaf/0.1/isPrimaryTopicOf>",
             "<http://www.w3.org/ns/pim/space#storage>",
             "<http://www.w3.org/2000/01/rdf-schema#seeAlso>",
             "<http://www.w3.org/ns/solid/terms#publicTypeIndex>",
@@ -43,6 +46,7 @@ public final class RandomScenario {
             "select * { <d0> P ?a . ?a P ?b minus { ?b :value 3 } }",
             "select ?v (count(*) as ?n) { <d0> P ?a . ?a P ?b . ?b :value ?v } group by ?v",
             "select * { <d0> P ?a graph ?g { ?a P ?b } ?b :value ?v }",
+            "select * { <d0> W ?g graph ?g { ?a :value ?v } }",
             "select * { <d0> :value ?v . ?a :value ?v . ?a P ?b }",
             "select * { ?a P ?b . ?b :value ?v . ?c P ?c }",
             "ask { <d0> P ?a . ?a P ?b . ?b :value 4 }");

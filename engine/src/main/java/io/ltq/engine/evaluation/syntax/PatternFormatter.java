@@ -21,7 +21,7 @@ public final class PatternFormatter {
     }
 
     /** Writes a variable that has no name in the query text as a blank node. */
-    private static String formatNode(Node node, PrefixMapping prefixes) {
+    public static String formatNode(Node node, PrefixMapping prefixes) {
         return Var.isBlankNodeVar(node) ? "_:b" + node.getName().substring(1) : FmtUtils.stringForNode(node, prefixes);
     }
 }

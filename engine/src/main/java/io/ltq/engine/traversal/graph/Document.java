@@ -32,6 +32,10 @@ public final class Document {
     int linkSource;
     int linkPredicate;
 
+    /** A term that the walk of {@link #discoveringVisit} found and whose extended profile is reachable, or NONE. */
+    int profileSubject;
+
+    boolean hasProfileLinks;
     boolean isSupplier;
     boolean isPinned;
 

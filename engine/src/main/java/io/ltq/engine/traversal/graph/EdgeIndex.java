@@ -27,6 +27,8 @@ final class EdgeIndex {
     private final Int2IntOpenHashMap predicateIndexesByTerm = new Int2IntOpenHashMap();
     private final int[] predicateTerms;
     private final BitSet usedSymbols = new BitSet();
+    private final BitSet profileSymbols = new BitSet();
+    private final int[] profilePredicates;
     private final LongArrayList buffer = new LongArrayList();
     private long retainedBytes;
 
@@ -42,6 +44,13 @@ final class EdgeIndex {
         for (int state = 0; state < automaton.getStateCount(); state++) {
             automaton.getTransitions(state).forEach(transition -> usedSymbols.or(transition.symbols()));
         }
+        profilePredicates = automaton.getProfilePredicates().stream()
+                .mapToInt(dictionary::internNode)
+                .toArray();
+        for (int predicate : profilePredicates) {
+            profileSymbols.set(PathAutomaton.toSymbol(predicateIndexesByTerm.get(predicate), false));
+        }
+        usedSymbols.or(profileSymbols);
     }
 
     static int getSource(long edge) {
@@ -74,6 +83,23 @@ final class EdgeIndex {
     /** Returns NONE for the symbols of the predicates that the automaton does not name. */
     int getPredicate(int symbol) {
         return predicateTerms[PathAutomaton.getPredicateIndex(symbol)];
+    }
+
+    /** Returns the symbols of the steps from a term to its extended profile, which must not be modified. */
+    BitSet getProfileSymbols() {
+        return profileSymbols;
+    }
+
+    /** Returns whether {@code document} links any term to an extended profile, without building its edges. */
+    boolean hasProfileLinks(Document document) {
+        for (int predicate : profilePredicates) {
+            for (int offset = document.triplesStart + 1; offset < document.triplesEnd; offset += 3) {
+                if (document.content[offset] == predicate) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     long[] getEdges(Document document) {

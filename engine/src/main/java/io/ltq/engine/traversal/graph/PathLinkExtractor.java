@@ -18,12 +18,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Walks a {@link PathAutomaton} through the documents read. A term found in a state is expanded twice: in the document
  * that supplied it, and, as a {@link Visit}, in its own document once that is read, which may have been long before.
+ * A visit also leads to one in each document of the term's extended profile.
+ *
+ * <p>Most terms are in a state without transitions and have no extended profile. The first such term of a document is
+ * therefore stored in the document, and becomes a visit only if the document has profile links or redirects.
  *
  * <p>Invariant: each (document, term, state) is expanded at most once, so the total work is linear in the number of
  * edges times the number of transitions.
  */
 final class PathLinkExtractor implements LinkExtractor {
     private static final int STATE_BITS = Integer.numberOfTrailingZeros(PathAutomaton.MAX_STATES);
+    /** The state of a visit or an expansion that only follows the links to an extended profile. */
+    private static final int PROFILE_STATE = -1;
+
     private static final int VISIT_BYTES = 32;
     private static final int EXPANSION_BYTES = 32;
     private static final int EXPANSION_KEY_BYTES = 16;
@@ -76,11 +83,16 @@ final class PathLinkExtractor implements LinkExtractor {
             automaton.getTransitions(state).forEach(transition -> targetStates.set(transition.targetState()));
         }
         targetStates.stream().forEach(state -> addSelectors(NONE, state, selectors));
+        edgeIndex.getProfileSymbols().stream().forEach(symbol -> selectors.add(edgeIndex.toSelector(NONE, symbol)));
         return List.copyOf(selectors);
     }
 
     @Override
     public void onDocumentSettled(Document document) {
+        document.hasProfileLinks = edgeIndex.hasProfileLinks(document);
+        if (document.profileSubject != NONE && mayHaveProfileLinks(document)) {
+            startVisit(new Visit(document.profileSubject, PROFILE_STATE, document, document.discoveringVisit));
+        }
         Visit visit = document.firstWaitingVisit;
         document.firstWaitingVisit = null;
         while (visit != null) {
@@ -106,6 +118,11 @@ final class PathLinkExtractor implements LinkExtractor {
             if (expansion.position == edges.length
                     || EdgeIndex.getSource(edges[expansion.position]) != EdgeIndex.getSource(edge)) {
                 expansions.remove();
+            }
+            if (expansion.state == PROFILE_STATE) {
+                followProfileEdge(edge, expansion);
+                stepCount++;
+                continue;
             }
             List<PathAutomaton.Transition> transitions = automaton.getTransitions(expansion.state);
             for (int index = 0; index < transitions.size(); index++) {
@@ -135,16 +152,45 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private void followEdge(long edge, int state, Expansion origin) {
         int term = EdgeIndex.getTarget(edge);
-        int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
-        Document ownDocument =
-                documents.addLink(EdgeIndex.getSource(edge), predicate, term, origin.document, origin.visit);
-        if (automaton.getTransitions(state).isEmpty()) {
+        Document ownDocument = addLink(edge, origin);
+        boolean hasTransitions = !automaton.getTransitions(state).isEmpty();
+        if (hasTransitions) {
+            addExpansion(origin.visit, origin.document, term, state);
+        }
+        if (ownDocument == null) {
             return;
         }
-        addExpansion(origin.visit, origin.document, term, state);
-        if (ownDocument != null && ownDocument != origin.document) {
+        if (hasTransitions && ownDocument != origin.document) {
             addVisit(term, state, ownDocument, origin.visit);
+        } else if (automaton.usesExtendedProfile(state)) {
+            if (!ownDocument.isSettled()
+                    && ownDocument.profileSubject == NONE
+                    && ownDocument.discoveringVisit == origin.visit) {
+                ownDocument.profileSubject = term;
+            } else if (mayHaveProfileLinks(ownDocument)) {
+                addVisit(term, state, ownDocument, origin.visit);
+            }
         }
+    }
+
+    private void followProfileEdge(long edge, Expansion origin) {
+        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? addLink(edge, origin) : null;
+        if (profile != null) {
+            Visit visit = new Visit(origin.visit.term, origin.visit.state, profile, origin.visit);
+            visit.isInProfile = true;
+            visitBytes += VISIT_BYTES;
+            startVisit(visit);
+        }
+    }
+
+    private @Nullable Document addLink(long edge, Expansion origin) {
+        int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
+        return documents.addLink(
+                EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), origin.document, origin.visit);
+    }
+
+    private static boolean mayHaveProfileLinks(Document document) {
+        return document.hasProfileLinks || document.redirectTarget != null || !document.isSettled();
     }
 
     private void addVisit(int term, int state, Document ownDocument, @Nullable Visit parent) {
@@ -163,7 +209,20 @@ final class PathLinkExtractor implements LinkExtractor {
             visit.nextWaitingVisit = document.firstWaitingVisit;
             document.firstWaitingVisit = visit;
         } else if (document.hasTriples()) {
-            addExpansion(visit, document, visit.term, visit.state);
+            if (visit.state != PROFILE_STATE
+                    && !automaton.getTransitions(visit.state).isEmpty()) {
+                addExpansion(visit, document, visit.term, visit.state);
+            }
+            if (document.hasProfileLinks && !visit.isInProfile) {
+                addProfileExpansion(visit, document);
+            }
+        }
+    }
+
+    private void addProfileExpansion(Visit visit, Document document) {
+        int position = EdgeIndex.findFirstEdge(edgeIndex.getEdges(document), visit.term);
+        if (position >= 0 && (visit.state == PROFILE_STATE || automaton.usesExtendedProfile(visit.state))) {
+            expansions.add(new Expansion(visit, document, PROFILE_STATE, position));
         }
     }
 

@@ -1,0 +1,37 @@
+package io.ltq.engine.reachability;
+
+import java.util.Arrays;
+import java.util.List;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.vocabulary.RDF;
+
+/** The predicates to which a rule gives a meaning of its own. */
+final class Vocabulary {
+    private static final String SOLID = "http://www.w3.org/ns/solid/terms#";
+    private static final String PIM = "http://www.w3.org/ns/pim/space#";
+
+    static final Node STORAGE = NodeFactory.createURI(PIM + "storage");
+
+    /** Their objects are classes, which are neither default seeds nor links of the {@code solid} rule. */
+    static final List<Node> CLASS_PREDICATES = List.of(RDF.Nodes.type, NodeFactory.createURI(SOLID + "forClass"));
+
+    /** Their objects form the extended profile of their subject. */
+    static final List<Node> PROFILE_PREDICATES =
+            createIris("http://www.w3.org/2000/01/rdf-schema#seeAlso", "http://xmlns.com/foaf/0.1/isPrimaryTopicOf");
+
+    /** Their objects are the containers' members, the preferences and the type indexes of a pod. */
+    static final List<Node> POD_PREDICATES = createIris(
+            "http://www.w3.org/ns/ldp#contains",
+            PIM + "preferencesFile",
+            SOLID + "publicTypeIndex",
+            SOLID + "privateTypeIndex",
+            SOLID + "instance",
+            SOLID + "instanceContainer");
+
+    private Vocabulary() {}
+
+    private static List<Node> createIris(String... iris) {
+        return Arrays.stream(iris).map(NodeFactory::createURI).toList();
+    }
+}
