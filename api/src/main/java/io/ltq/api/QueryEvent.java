@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One event of a query's result stream. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = QueryEvent.Unknown.class)
@@ -39,15 +40,24 @@ public sealed interface QueryEvent {
     /** The state of the traversal; also the stream's heartbeat. {@code counts} has the entries settled so far. */
     record Progress(int documentsRead, int documentsPending, Map<Outcome, Integer> counts) implements QueryEvent {}
 
-    /** Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer. */
+    /**
+     * Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer, and
+     * {@code incompletePatterns} a partial one.
+     */
     record End(
             Completeness status,
             int rowCount,
             Map<Outcome, Integer> counts,
             Map<Reason, Integer> reasons,
             List<String> unreadSeeds,
-            List<String> unmatchedPatterns)
-            implements QueryEvent {}
+            List<String> unmatchedPatterns,
+            List<IncompletePattern> incompletePatterns)
+            implements QueryEvent {
+        public End {
+            // A log of format 1 does not have the field.
+            incompletePatterns = Objects.requireNonNullElse(incompletePatterns, List.of());
+        }
+    }
 
     /** Ends a query that cannot keep its promises. */
     record Failure(ErrorCode code, String detail) implements QueryEvent {}

@@ -3,20 +3,25 @@ package io.ltq.api;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/queries}.
  *
+ * @param parameters terms that replace the variables of these names, given without {@code ?}
  * @param seeds IRIs at which traversal starts; null for the IRIs that the query names
  * @param reachability null for the default rule
+ * @param required a property path from the seeds, without whose documents the query gives no row
  * @param podCredential replaces the caller's own token as the credential toward pods
  */
 public record QueryRequest(
         String query,
+        @Nullable Map<String, RdfTerm> parameters,
         @Nullable List<String> seeds,
         @Nullable Reachability reachability,
+        @Nullable String required,
         int maxDocuments,
         int timeoutMs,
         int fetchTimeoutMs,
@@ -43,8 +48,10 @@ public record QueryRequest(
     @JsonCreator
     static QueryRequest applyDefaults(
             @JsonProperty("query") String query,
+            @JsonProperty("parameters") @Nullable Map<String, RdfTerm> parameters,
             @JsonProperty("seeds") @Nullable List<String> seeds,
             @JsonProperty("reachability") @Nullable Reachability reachability,
+            @JsonProperty("required") @Nullable String required,
             @JsonProperty("maxDocuments") @Nullable Integer maxDocuments,
             @JsonProperty("timeoutMs") @Nullable Integer timeoutMs,
             @JsonProperty("fetchTimeoutMs") @Nullable Integer fetchTimeoutMs,
@@ -53,8 +60,10 @@ public record QueryRequest(
             @JsonProperty("podCredential") @Nullable PodCredential podCredential) {
         return new QueryRequest(
                 query,
+                parameters,
                 seeds,
                 reachability,
+                required,
                 Objects.requireNonNullElse(maxDocuments, DEFAULT_MAX_DOCUMENTS),
                 Objects.requireNonNullElse(timeoutMs, DEFAULT_TIMEOUT_MS),
                 Objects.requireNonNullElse(fetchTimeoutMs, DEFAULT_FETCH_TIMEOUT_MS),
@@ -70,7 +79,17 @@ public record QueryRequest(
     /** Returns the form of this request that may be stored. */
     public QueryRequest withoutCredential() {
         return new QueryRequest(
-                query, seeds, reachability, maxDocuments, timeoutMs, fetchTimeoutMs, maxAgeSeconds, previewRows, null);
+                query,
+                parameters,
+                seeds,
+                reachability,
+                required,
+                maxDocuments,
+                timeoutMs,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                previewRows,
+                null);
     }
 
     private static void requireRange(String name, int value, int minimum, int maximum) {
@@ -83,6 +102,8 @@ public record QueryRequest(
     /** Builds a request; a field that is left unset or set to null takes its default. */
     public static final class Builder {
         private final String query;
+        private @Nullable Map<String, RdfTerm> parameters;
+        private @Nullable String required;
         private @Nullable List<String> seeds;
         private @Nullable Reachability reachability;
         private @Nullable Integer maxDocuments;
@@ -94,6 +115,16 @@ public record QueryRequest(
 
         private Builder(String query) {
             this.query = query;
+        }
+
+        public Builder setParameters(@Nullable Map<String, RdfTerm> parameters) {
+            this.parameters = parameters;
+            return this;
+        }
+
+        public Builder setRequired(@Nullable String required) {
+            this.required = required;
+            return this;
         }
 
         public Builder setSeeds(@Nullable List<String> seeds) {
@@ -139,8 +170,10 @@ public record QueryRequest(
         public QueryRequest build() {
             return applyDefaults(
                     query,
+                    parameters,
                     seeds,
                     reachability,
+                    required,
                     maxDocuments,
                     timeoutMs,
                     fetchTimeoutMs,

@@ -119,8 +119,10 @@ public final class ReferenceEngine {
                         end.status(),
                         rows.size(),
                         workloadQuery.sparql(),
+                        null,
                         seeds,
                         RULE,
+                        null,
                         List.copyOf(entries.values())),
                 rows);
     }
@@ -156,6 +158,7 @@ public final class ReferenceEngine {
                 rowCount,
                 counts,
                 Map.of(Reason.TIMEOUT, failedCount),
+                List.of(),
                 List.of(),
                 List.of());
     }

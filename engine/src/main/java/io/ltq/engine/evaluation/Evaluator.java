@@ -60,6 +60,9 @@ public interface Evaluator {
     /** Closes the document set, which releases the rows that had to wait. */
     void closeInput();
 
+    /** Returns the number of steps done so far. */
+    long getStepCount();
+
     /** Estimates, in constant time, the heap held by indexes and buffered solutions, the dictionary aside. */
     long getRetainedBytes();
 

@@ -140,6 +140,11 @@ final class IncrementalEvaluator implements Evaluator {
     }
 
     @Override
+    public long getStepCount() {
+        return context.getBudget().getSpentSteps();
+    }
+
+    @Override
     public long getRetainedBytes() {
         return context.getRegistry().getRetainedBytes();
     }

@@ -2,6 +2,7 @@ package io.ltq.engine.evaluation;
 
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryForm;
+import io.ltq.api.RdfTerm;
 import io.ltq.engine.evaluation.modifier.SortNode;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.plan.ProbeOrder;
@@ -11,6 +12,7 @@ import io.ltq.engine.evaluation.syntax.QueryParser;
 import io.ltq.engine.rdf.TermDictionary;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.apache.jena.query.Query;
 
 /** A parsed and planned SPARQL 1.1 query. It is immutable, and any thread may create evaluators from it. */
@@ -34,7 +36,12 @@ public final class QueryPlan {
      * @throws LtqException with {@code invalid_query}, {@code unsupported_query} or {@code request_too_large}
      */
     public static QueryPlan compile(String sparql) throws LtqException {
-        return new QueryPlan(QueryParser.parseQuery(sparql));
+        return compile(sparql, Map.of());
+    }
+
+    /** Compiles {@code sparql} with the terms of {@code parameters} in place of the variables of those names. */
+    public static QueryPlan compile(String sparql, Map<String, RdfTerm> parameters) throws LtqException {
+        return new QueryPlan(QueryParser.parseQuery(sparql, parameters));
     }
 
     /** Returns the syntax tree, which must not be modified. */

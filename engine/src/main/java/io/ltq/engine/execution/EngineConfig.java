@@ -29,6 +29,9 @@ public record EngineConfig(
     /** Almost twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */
     private static final long BYTES_PER_EXPANSION_PERMIT = 150L << 20;
 
+    /** Loading rows from the log, or encoding one, takes about three times their size, on any node that is asked. */
+    private static final int QUERY_BYTES_PER_ROW_BYTE = 4;
+
     public EngineConfig {
         requirePositive("maxQueryMemoryBytes", maxQueryMemoryBytes);
         requirePositive("maxTotalMemoryBytes", maxTotalMemoryBytes);
@@ -40,6 +43,11 @@ public record EngineConfig(
     public EngineConfig limitIndexCache(long maxBytes) {
         long cacheBytes = Math.max(1, Math.min(documentIndexCacheBytes, maxBytes));
         return new EngineConfig(maxQueryMemoryBytes, maxTotalMemoryBytes, maxQueryCpuTime, cacheBytes, linkPriority);
+    }
+
+    /** Returns the limit on all rows of a query as they are stored, and on each of them as JSON. */
+    long getMaxRowBytes() {
+        return maxQueryMemoryBytes / QUERY_BYTES_PER_ROW_BYTE;
     }
 
     int getExpansionPermitCount() {

@@ -8,6 +8,8 @@ import io.ltq.engine.reachability.CompiledRule;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.RuleCompiler;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** A validated request with its compiled plan and rule. Immutable; it may be started any number of times. */
 public final class PreparedQuery {
@@ -17,7 +19,7 @@ public final class PreparedQuery {
 
     PreparedQuery(QueryRequest request) {
         this.request = request;
-        plan = QueryPlan.compile(request.query());
+        plan = QueryPlan.compile(request.query(), Objects.requireNonNullElse(request.parameters(), Map.of()));
         rule = RuleCompiler.compileRule(request, plan.getSyntax());
     }
 

@@ -25,6 +25,9 @@ final class PreviewPublisher {
     private static final int BACKOFF_COST_MULTIPLE_WHILE_EMPTY = 10;
     private static final int BACKOFF_COST_MULTIPLE = 200;
 
+    /** A preview is held and sent as a whole, so it ends before the row that would exceed this. */
+    private static final long MAX_PREVIEW_BYTES = 8 << 20;
+
     private final Evaluator evaluator;
     private final TermDictionary dictionary;
     private final QueryState state;
@@ -69,7 +72,7 @@ final class PreviewPublisher {
         if (isComputing) {
             List<int[]> rows = evaluator.pollPreview();
             if (rows != null) {
-                publishRows(rows.toArray(int[][]::new));
+                publishRows(selectFirstRows(rows));
             }
             if (rows != null || isEvaluatorIdle) {
                 finishComputation();
@@ -103,6 +106,19 @@ final class PreviewPublisher {
         dueAtNanos = timings.getNowNanos() + intervalNanos;
         previousPreviewNanos = previewNanos;
         isComputing = false;
+    }
+
+    private int[][] selectFirstRows(List<int[]> rows) {
+        long byteCount = 0;
+        int rowCount = 0;
+        for (int[] row : rows) {
+            byteCount += ResultRows.measureEncodedRow(state.getAccepted().variables(), row, dictionary);
+            if (byteCount > MAX_PREVIEW_BYTES) {
+                break;
+            }
+            rowCount++;
+        }
+        return rows.subList(0, rowCount).toArray(int[][]::new);
     }
 
     private void publishRows(int[][] rows) {

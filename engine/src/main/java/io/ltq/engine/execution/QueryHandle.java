@@ -57,8 +57,10 @@ public interface QueryHandle {
                 end.status(),
                 end.rowCount(),
                 getRequest().query(),
+                getRequest().parameters(),
                 accepted.seeds(),
                 accepted.reachability(),
+                getRequest().required(),
                 documents);
     }
 

@@ -11,6 +11,7 @@ import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,6 +48,7 @@ final class QueryPipeline {
     private final Traversal traversal;
     private final PreviewPublisher previews;
     private final ManifestWriter manifest;
+    private final EvaluationDeadline evaluationDeadline;
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
@@ -75,6 +77,8 @@ final class QueryPipeline {
                 plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), pacer::onResponse);
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
+        evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
+        evaluationDeadline.startTimer(context.getTimeoutNanos());
     }
 
     /** Returns whether the fetcher throttles this query now. If so, a slice starts when it may continue. */
@@ -112,6 +116,9 @@ final class QueryPipeline {
 
     /** Sends the requests and rows of the preceding rounds as batches, and returns whether another slice has work. */
     boolean finishSlice(boolean isCancelled) {
+        if (hasEvaluatorWork) {
+            evaluationDeadline.checkDeadline(isCancelled, evaluator.getStepCount(), traversal.getStepCount());
+        }
         if (context.committer().isCommitting()) {
             return true;
         }
@@ -163,7 +170,8 @@ final class QueryPipeline {
                 context.query().getSeeds().stream()
                         .filter(seed -> !documents.isSeedRead(seed))
                         .toList(),
-                evaluator.listUnmatchedPatterns());
+                evaluator.listUnmatchedPatterns(),
+                List.of());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
@@ -220,6 +228,7 @@ final class QueryPipeline {
             throw new IllegalStateException("the rule does not reach every document that the log has pinned");
         }
         phase = Phase.TRAVERSING;
+        evaluationDeadline.stopTimer();
         deadlineUpdatedAtNanos = timings.getNowNanos();
         baseDeadlineNanos = timings.getNowNanos() + context.getTimeoutNanos();
     }
@@ -269,6 +278,7 @@ final class QueryPipeline {
         engineDelayNanos = traversal.getEngineDelayNanos();
         traversal.stopFetching(reason);
         timings.recordMilestone("fetching stopped");
+        evaluationDeadline.startTimer(baseDeadlineNanos + engineDelayNanos - timings.getNowNanos());
         phase = Phase.DRAINING;
     }
 }

@@ -57,7 +57,8 @@ final class QueryRunner implements QueryState.Control {
         state = new QueryState(logged);
         scheduler =
                 new SliceScheduler(services.queryThreads().get(), timeSource, this::runSlice, () -> stopQuery(null));
-        committer = new ResultCommitter(log, state, logged.dictionary(), scheduler::wakeUp);
+        committer = new ResultCommitter(
+                log, state, logged.dictionary(), services.config().getMaxRowBytes(), scheduler::wakeUp);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));
         account = new ResourceAccount(services.config(), services.statistics());
     }

@@ -36,6 +36,7 @@ final class QueryState implements QueryHandle {
     }
 
     private final QueryHeader header;
+    private final long headerBytes;
     private final ResultRows rows;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> stopFuture = new CompletableFuture<>();
@@ -51,6 +52,7 @@ final class QueryState implements QueryHandle {
 
     QueryState(LoggedQuery logged) {
         header = logged.header();
+        headerBytes = FIXED_BYTES + header.countCharacters();
         rows = new ResultRows(header.accepted().variables());
         logged.rows().forEach(row -> rows.addRow(row.rank(), row.terms(), logged.dictionary()));
         durableRowCount = rows.getSize();
@@ -198,9 +200,6 @@ final class QueryState implements QueryHandle {
     @Override
     public long getRetainedBytes() {
         QueryEnding current = ending;
-        long headerBytes = (long) FIXED_BYTES
-                + header.request().query().length()
-                + header.planDescription().length();
         int endingBytes = current == null
                 ? 0
                 : current.manifest().length + current.executionDescription().length();

@@ -16,9 +16,6 @@ final class ResourceAccount {
     /** Many queries that were admitted together can exhaust the heap before any of them is large. */
     private static final double MAX_OVERCOMMIT_FACTOR = 1.125;
 
-    /** Loading rows from the log takes about three times their size, on any node that is asked for them. */
-    private static final int QUERY_BYTES_PER_ROW_BYTE = 4;
-
     private final EngineConfig config;
     private final EngineStatistics statistics;
     private ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
@@ -44,7 +41,7 @@ final class ResourceAccount {
 
     /** Throws {@link LtqException} if the recorded usage, of which {@code rowBytes} hold rows, exceeds a limit. */
     void checkLimits(long rowBytes) {
-        long maxRowBytes = config.maxQueryMemoryBytes() / QUERY_BYTES_PER_ROW_BYTE;
+        long maxRowBytes = config.getMaxRowBytes();
         if (rowBytes > maxRowBytes) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,

@@ -1,5 +1,7 @@
 package io.ltq.engine.execution;
 
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.evaluation.RowSink;
 import io.ltq.engine.rdf.TermDictionary;
@@ -34,6 +36,7 @@ final class ResultCommitter implements RowSink {
     private final QueryLog log;
     private final QueryState state;
     private final TermDictionary dictionary;
+    private final long maxRowBytes;
     private final Runnable wakeUpAction;
     private final Queue<Append> appends = new ArrayDeque<>();
     private final BitSet supportingDocuments = new BitSet();
@@ -45,7 +48,9 @@ final class ResultCommitter implements RowSink {
     private boolean hasFailed;
 
     /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append completes. */
-    ResultCommitter(QueryLog log, QueryState state, TermDictionary dictionary, Runnable wakeUpAction) {
+    ResultCommitter(
+            QueryLog log, QueryState state, TermDictionary dictionary, long maxRowBytes, Runnable wakeUpAction) {
+        this.maxRowBytes = maxRowBytes;
         this.log = log;
         this.state = state;
         this.dictionary = dictionary;
@@ -55,6 +60,10 @@ final class ResultCommitter implements RowSink {
 
     @Override
     public void acceptRow(int[] terms, int[] sortKey, int rank, IntList documentIndexes) {
+        if (ResultRows.measureEncodedRow(state.getAccepted().variables(), terms, dictionary) > maxRowBytes) {
+            throw new LtqException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED, "one row has more than " + maxRowBytes + " bytes as JSON");
+        }
         state.getRows().addRow(rank, terms, dictionary);
         writer.writeRow(rank, terms, sortKey);
         for (int position = 0; position < documentIndexes.size(); position++) {

@@ -13,6 +13,10 @@ import java.util.Map;
 
 /** The rows of one query, with a dictionary of their own so that they outlive the query's. Thread-safe. */
 final class ResultRows {
+    private static final int CELL_BYTES = 32;
+    private static final int MIN_SCANNED_TERM_BYTES = 1024;
+    private static final int ESCAPED_CHARACTER_BYTES = 6;
+
     private final List<String> variables;
     private final TermDictionary dictionary = new TermDictionary();
     /** One term id per variable for each row. */
@@ -74,6 +78,34 @@ final class ResultRows {
     synchronized long getRetainedBytes() {
         return dictionary.getRetainedBytes()
                 + (long) Integer.BYTES * (terms.elements().length + ranks.elements().length);
+    }
+
+    /**
+     * Returns about the size of a row as JSON. A reader pays for a term in every cell that has it, whereas the query
+     * stores it once.
+     */
+    static long measureEncodedRow(List<String> variables, int[] terms, TermDictionary dictionary) {
+        long byteCount = 0;
+        for (int column = 0; column < terms.length; column++) {
+            if (terms[column] != NONE) {
+                byteCount += CELL_BYTES + variables.get(column).length() + measureTerm(terms[column], dictionary);
+            }
+        }
+        return byteCount;
+    }
+
+    private static long measureTerm(int term, TermDictionary dictionary) {
+        int length = dictionary.getLength(term);
+        if (length < MIN_SCANNED_TERM_BYTES) {
+            return length;
+        }
+        byte[] bytes = dictionary.getArray(term);
+        int offset = dictionary.getOffset(term);
+        long byteCount = 0;
+        for (int index = offset; index < offset + length; index++) {
+            byteCount += bytes[index] >= 0 && bytes[index] < ' ' ? ESCAPED_CHARACTER_BYTES : 1;
+        }
+        return byteCount;
     }
 
     /** Decodes the row whose term ids start at index {@code start} of {@code terms}. */

@@ -7,6 +7,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
+import io.ltq.engine.evaluation.syntax.QueryParser;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -14,11 +15,9 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
-import org.apache.jena.query.QueryException;
 import org.apache.jena.shared.PrefixMapping;
 import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.path.Path;
-import org.apache.jena.sparql.path.PathParser;
 import org.apache.jena.sparql.path.PathWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -116,10 +115,12 @@ public final class RuleCompiler {
         requireAtMost(field, countCharacters(text, "/|"), MAX_PATH_OPERATORS, "'/' and '|' characters");
         requireAtMost(field, countCharacters(text, "("), MAX_PATH_PARENTHESES, "pairs of parentheses");
         try {
-            return PathParser.parse(text, query.getPrologue());
-        } catch (QueryException e) {
-            throw new LtqException(
-                    ErrorCode.INVALID_REQUEST, field + " is not a SPARQL property path: " + e.getMessage(), e);
+            return QueryParser.parsePath(text, query);
+        } catch (LtqException e) {
+            throw e.getCode() == ErrorCode.REQUEST_TOO_LARGE
+                    ? new LtqException(e.getCode(), field + ": " + e.getDetail(), e)
+                    : new LtqException(
+                            ErrorCode.INVALID_REQUEST, field + " is not a SPARQL property path: " + e.getDetail(), e);
         }
     }
 

@@ -2,6 +2,10 @@ package io.ltq.engine.record;
 
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.RdfTerm;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +25,21 @@ public record QueryHeader(
         String planDescription) {
     public QueryHeader {
         request = request.withoutCredential();
+    }
+
+    /** Counts the characters of the parts whose size the user controls. */
+    public long countCharacters() {
+        Stream<String> parameters = Stream.ofNullable(request.parameters())
+                .flatMap(terms -> terms.values().stream())
+                .map(RdfTerm::toString);
+        Stream<String> lists = Stream.of(
+                        request.seeds(),
+                        accepted.seeds(),
+                        accepted.reachability().within())
+                .filter(Objects::nonNull)
+                .flatMap(List::stream);
+        return Stream.of(Stream.of(request.query(), planDescription), parameters, lists)
+                .flatMapToLong(texts -> texts.mapToLong(String::length))
+                .sum();
     }
 }

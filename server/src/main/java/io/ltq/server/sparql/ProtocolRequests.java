@@ -69,6 +69,7 @@ final class ProtocolRequests {
         return QueryRequest.newBuilder(query)
                 .setSeeds(parameters.findValues("seed"))
                 .setReachability(parseReachability(parameters))
+                .setRequired(parameters.findValue("required"))
                 .setMaxDocuments(parameters.getNonNegativeInt("maxDocuments", QueryRequest.DEFAULT_MAX_DOCUMENTS))
                 .setTimeoutMs(parameters.getNonNegativeInt("timeoutMs", QueryRequest.DEFAULT_TIMEOUT_MS))
                 .setFetchTimeoutMs(

@@ -1,5 +1,7 @@
 package io.ltq.server.sparql;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.ltq.api.Completeness;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
@@ -9,8 +11,10 @@ import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.rdf.model.impl.Util;
 import org.apache.jena.riot.Lang;
@@ -23,6 +27,9 @@ import org.apache.jena.sparql.resultset.ResultsWriter;
 
 /** Serializes the rows of a query in the standard formats. */
 public final class ResultWriter {
+    /** Graph writers buffer triples, and each decoded row has its own copy of a term that the query stores once. */
+    private static final Interner<Node> NODES = Interners.newWeakInterner();
+
     private ResultWriter() {}
 
     /**
@@ -97,7 +104,11 @@ public final class ResultWriter {
     }
 
     private static Triple toTriple(Map<String, RdfTerm> row) {
-        Binding binding = toBinding(row);
-        return Triple.create(binding.get("subject"), binding.get("predicate"), binding.get("object"));
+        return Triple.create(toSharedNode(row, "subject"), toSharedNode(row, "predicate"), toSharedNode(row, "object"));
+    }
+
+    private static Node toSharedNode(Map<String, RdfTerm> row, String variable) {
+        RdfTerm term = Objects.requireNonNull(row.get(variable));
+        return NODES.intern(TermEncoding.toNode(term));
     }
 }

@@ -6,6 +6,7 @@ import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A SPARQL expression without EXISTS, compiled for rows of term ids. It may be shared between threads. */
 public final class Expression {
+    private static final int MAX_DESCRIPTION_LENGTH = 1_000;
     private static final Binding UNUSED_BINDING = BindingFactory.empty();
 
     private final Expr source;
     private final Expr executable;
     private final SlotSet slots;
     private final @Nullable Equality equality;
+    private volatile @Nullable String description;
 
     /**
      * Compiles {@code source}.
@@ -94,9 +97,15 @@ public final class Expression {
         return true;
     }
 
+    /** Abbreviates and caches the text, because a plan may have one long filter in hundreds of nodes. */
     @Override
     public String toString() {
-        return ExprUtils.fmtSPARQL(source);
+        String text = description;
+        if (text == null) {
+            text = StringUtils.abbreviate(ExprUtils.fmtSPARQL(source), MAX_DESCRIPTION_LENGTH);
+            description = text;
+        }
+        return text;
     }
 
     private static Expr compileTree(Expr expression, ToIntFunction<Var> slotOfVariable) {

@@ -23,6 +23,8 @@ final class MeteredCall extends ExprFunction1 {
             NodeValue result = expr.eval(binding, environment);
             if (result.isString() || result.isLangString()) {
                 budget.chargeCharacters(result.asNode().getLiteralLexicalForm().length());
+            } else if (result.isIRI()) {
+                budget.chargeCharacters(result.asNode().getURI().length());
             }
             return eval(result);
         } catch (LtqException | ExprEvalException e) {

@@ -5,10 +5,12 @@ import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.List;
+import org.apache.commons.lang3.StringUtils;
 
 /** One immutable node of a query plan, and the factory of its operator. */
 public abstract class PlanNode {
     private static final int MAX_NODE_COUNT = 2_000;
+    private static final int MAX_DESCRIPTION_LENGTH = 65_536;
 
     private final Schema schema;
     private final List<PlanNode> inputs;
@@ -70,14 +72,17 @@ public abstract class PlanNode {
         return inputs.get(0);
     }
 
-    /** Describes this node and, indented below it, its inputs. */
+    /** Describes this node and, indented below it, its inputs. A very long description is cut. */
     public final String describeTree() {
         StringBuilder text = new StringBuilder();
         appendTree(text, 0);
-        return text.toString();
+        return StringUtils.abbreviate(text.toString(), MAX_DESCRIPTION_LENGTH);
     }
 
     private void appendTree(StringBuilder text, int depth) {
+        if (text.length() > MAX_DESCRIPTION_LENGTH) {
+            return;
+        }
         text.append("  ".repeat(depth)).append(describeNode());
         text.append(inputs.isEmpty() ? "\n" : " [" + schema.emission().getLabel() + "]\n");
         for (PlanNode input : inputs) {

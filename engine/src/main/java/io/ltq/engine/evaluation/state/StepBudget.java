@@ -15,9 +15,19 @@ public final class StepBudget {
     private long remainingSteps;
     private long excessCharacters;
 
+    /** The steps of the earlier slices, plus those that the current one started with. */
+    private long grantedSteps;
+
     public void startSlice(int stepCount) {
+        long spentSteps = getSpentSteps();
         remainingSteps = Math.max(1, Math.min(stepCount, MAX_SLICE_STEPS));
+        grantedSteps = spentSteps + remainingSteps;
         excessCharacters = 0;
+    }
+
+    /** Returns the steps of all slices so far. */
+    public long getSpentSteps() {
+        return grantedSteps - remainingSteps;
     }
 
     public boolean isExhausted() {

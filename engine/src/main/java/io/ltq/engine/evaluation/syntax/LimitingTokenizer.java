@@ -4,9 +4,8 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.expression.MeteredRegex;
 import io.ltq.engine.rdf.TermEncoding;
-import java.io.StringReader;
 import java.util.Set;
-import org.apache.jena.sparql.lang.sparql_11.JavaCharStream;
+import java.util.function.Supplier;
 import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.Token;
 
@@ -34,14 +33,16 @@ final class LimitingTokenizer extends SPARQLParser11TokenManager {
     private final int[] kindBeforeBracket = new int[MAX_NESTING_DEPTH + 1];
 
     private final int[] commaCounts = new int[MAX_NESTING_DEPTH + 1];
+    private final Supplier<Token> source;
     private int depth;
     private int operatorCount;
     private int tokenCount;
     private int previousKind;
     private boolean isInValues;
 
-    LimitingTokenizer(String text) {
-        super(new JavaCharStream(new StringReader(text), 1, 1, text.length() + 1));
+    LimitingTokenizer(Supplier<Token> source) {
+        super(null);
+        this.source = source;
     }
 
     static boolean isUpdateKeyword(Token token) {
@@ -58,7 +59,7 @@ final class LimitingTokenizer extends SPARQLParser11TokenManager {
 
     @Override
     public Token getNextToken() {
-        Token token = super.getNextToken();
+        Token token = source.get();
         if (token.kind >= INTEGER && token.kind <= DOUBLE_NEGATIVE) {
             checkValueLength(token, token.image);
         }
@@ -121,7 +122,6 @@ final class LimitingTokenizer extends SPARQLParser11TokenManager {
     }
 
     private static LtqException createRefusal(Token token, String cause) {
-        return new LtqException(
-                ErrorCode.REQUEST_TOO_LARGE, QueryParser.formatPosition(token.beginLine, token.beginColumn) + cause);
+        return SyntaxErrors.createRefusal(ErrorCode.REQUEST_TOO_LARGE, token, cause);
     }
 }

@@ -1,11 +1,18 @@
 package io.ltq.engine.evaluation.syntax;
 
+import static io.ltq.engine.evaluation.syntax.SyntaxErrors.createSyntaxError;
+
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.irix.IRIException;
@@ -18,17 +25,19 @@ import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11;
+import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.Token;
+import org.apache.jena.sparql.path.P_Link;
+import org.apache.jena.sparql.path.Path;
 import org.apache.jena.sparql.syntax.ElementData;
 import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.TripleCollectorMark;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /** Jena's SPARQL 1.1 grammar, without its dependence on the working directory, its logging and its global state. */
 public final class QueryParser extends SPARQLParser11 {
     private static final int MAX_QUERY_LENGTH = 262_144;
-    private static final int MAX_QUOTED_TOKEN_LENGTH = 40;
-    private static final int MAX_LISTED_ALTERNATIVES = 8;
     /** What IRI() resolves a relative argument against if the query has no BASE. */
     private static final String DEFAULT_BASE = "https://base.invalid/";
 
@@ -40,28 +49,54 @@ public final class QueryParser extends SPARQLParser11 {
         NodeValue.VerboseWarnings = false;
     }
 
+    private final ExpansionBudget budget = new ExpansionBudget();
     private boolean hasExplicitBase;
 
-    private QueryParser(String text) {
-        super(new LimitingTokenizer(text));
+    private QueryParser(SPARQLParser11TokenManager tokenizer) {
+        super(tokenizer);
+    }
+
+    public static Query parseQuery(String text) {
+        return parseQuery(text, Map.of());
     }
 
     /**
-     * Parses {@code text}.
+     * Parses {@code text} with the terms of {@code parameters} in place of the variables of those names.
      *
-     * @throws LtqException if it is malformed, an update, or exceeds a limit
+     * @throws LtqException if it is malformed, an update, or exceeds a limit, or if a parameter is invalid
      */
-    public static Query parseQuery(String text) {
+    public static Query parseQuery(String text, Map<String, RdfTerm> parameters) {
         if (text.length() > MAX_QUERY_LENGTH) {
             throw new LtqException(
                     ErrorCode.REQUEST_TOO_LARGE,
                     "the query has " + text.length() + " characters; the limit is " + MAX_QUERY_LENGTH);
         }
-        return new QueryParser(text).readQuery();
+        TextTokenizer tokenizer = new TextTokenizer(text);
+        QueryParser parser = new QueryParser(new LimitingTokenizer(tokenizer::getNextToken));
+        Token beforeFirstToken = parser.token;
+        Query parsed = parser.runProduction(text, parser::readCheckedQuery);
+        if (parameters.isEmpty()) {
+            return parsed;
+        }
+        List<Token> tokens = Stream.iterate(beforeFirstToken.next, Objects::nonNull, token -> token.next)
+                .toList();
+        tokens.forEach(token -> token.next = null);
+        Iterator<Token> substituted =
+                ParameterSubstitution.substituteParameters(tokens, parameters).iterator();
+        QueryParser secondParser = new QueryParser(new LimitingTokenizer(substituted::next));
+        return secondParser.runProduction(text, secondParser::readSubstitutedQuery);
     }
 
-    static String formatPosition(int line, int column) {
-        return "line " + Math.max(line, 1) + ", column " + Math.max(column, 1) + ": ";
+    /**
+     * Parses a property path with the prefixes and the base of {@code query}. The caller bounds its depth.
+     *
+     * @throws LtqException if it is malformed or its IRIs exceed the limit
+     */
+    public static Path parsePath(String text, Query query) {
+        QueryParser parser = new QueryParser(new TextTokenizer(text));
+        parser.setPrologue(query.getPrologue());
+        parser.hasExplicitBase = !DEFAULT_BASE.equals(query.getBaseURI());
+        return parser.runProduction(text, parser::readPath);
     }
 
     @Override
@@ -73,17 +108,38 @@ public final class QueryParser extends SPARQLParser11 {
     @Override
     protected String resolveIRI(String iri, int line, int column) {
         boolean isAbsolute = SCHEME.matcher(iri).lookingAt();
-        if (isAbsolute && !iri.contains("/.")) {
-            return iri;
-        }
         if (!isAbsolute && !hasExplicitBase) {
             throw createSyntaxError(line, column, "relative IRI <" + iri + "> needs a BASE declaration");
         }
+        if (isAbsolute && !iri.contains("/.")) {
+            budget.chargeTerm(token, iri.length());
+            return iri;
+        }
+        budget.chargeTerm(token, getPrologue().getBaseURI().length() + iri.length());
         try {
             return getPrologue().getBase().resolve(iri).str();
         } catch (IRIException e) {
             throw createSyntaxError(line, column, "malformed IRI: " + e.getMessage());
         }
+    }
+
+    @Override
+    protected String resolvePName(String name, int line, int column) {
+        String iri = super.resolvePName(name, line, column);
+        budget.chargeTerm(token, iri.length());
+        return iri;
+    }
+
+    @Override
+    protected void insert(
+            TripleCollectorMark target,
+            int index,
+            Node subject,
+            @Nullable Node predicate,
+            @Nullable Path path,
+            Node object) {
+        budget.chargePattern(token, subject, path == null ? new P_Link(predicate) : path, object);
+        super.insert(target, index, subject, predicate, path, object);
     }
 
     @Override
@@ -95,25 +151,53 @@ public final class QueryParser extends SPARQLParser11 {
         return TermEncoding.createTypedLiteral(lexicalForm, datatypeIri);
     }
 
-    private Query readQuery() {
+    private Query readQuery() throws ParseException {
         Query parsed = new Query();
         parsed.setSyntax(Syntax.syntaxSPARQL_11);
         parsed.setStrict(true);
         parsed.setBase(IRIx.create(DEFAULT_BASE));
         setQuery(parsed);
+        QueryUnit();
+        return parsed;
+    }
+
+    private Query readCheckedQuery() throws ParseException {
+        Query parsed = readQuery();
+        checkVariableScopes(parsed);
+        parsed.resetResultVars();
+        return parsed;
+    }
+
+    /** The query is valid without its parameters, and the grammar allows an IRI wherever it still has one. */
+    private Query readSubstitutedQuery() {
         try {
-            QueryUnit();
-            checkVariableScopes(parsed);
+            Query parsed = readQuery();
             parsed.resetResultVars();
             return parsed;
         } catch (ParseException e) {
-            throw describeUnexpectedToken(e);
+            throw SyntaxErrors.createRefusal(
+                    ErrorCode.INVALID_REQUEST, e.currentToken.next, "the parameter here must be an IRI, not a literal");
+        }
+    }
+
+    private Path readPath() throws ParseException {
+        Path path = Path();
+        if (getNextToken().kind != EOF) {
+            throw SyntaxErrors.createRefusal(ErrorCode.INVALID_QUERY, token, "expected \"/\", \"|\" or the end");
+        }
+        return path;
+    }
+
+    private <T> T runProduction(String text, Callable<T> production) {
+        try {
+            return production.call();
+        } catch (ParseException e) {
+            throw SyntaxErrors.describeUnexpectedToken(text, e);
         } catch (QueryParseException e) {
             throw e.getLine() > 0 ? createSyntaxError(e.getLine(), e.getColumn(), e.getMessage()) : describeFailure(e);
-        } catch (LtqException | VirtualMachineError e) {
+        } catch (LtqException e) {
             throw e;
-        } catch (RuntimeException | Error e) {
-            // The generated tokenizer reports malformed input with Error and its subclass TokenMgrError.
+        } catch (Exception e) {
             throw describeFailure(e);
         }
     }
@@ -149,30 +233,5 @@ public final class QueryParser extends SPARQLParser11 {
 
     private LtqException describeFailure(Throwable failure) {
         return createSyntaxError(token.endLine, token.endColumn, failure.getMessage());
-    }
-
-    private static LtqException describeUnexpectedToken(ParseException failure) {
-        Token unexpected = failure.currentToken.next;
-        if (LimitingTokenizer.isUpdateKeyword(unexpected)) {
-            return new LtqException(
-                    ErrorCode.UNSUPPORTED_QUERY,
-                    formatPosition(unexpected.beginLine, unexpected.beginColumn) + unexpected.image
-                            + " belongs to SPARQL Update, which is not supported");
-        }
-        String image = unexpected.image.substring(0, Math.min(unexpected.image.length(), MAX_QUOTED_TOKEN_LENGTH));
-        String cause = unexpected.kind == EOF ? "unexpected end of the query" : "unexpected \"" + image + "\"";
-        List<String> alternatives = Arrays.stream(failure.expectedTokenSequences)
-                .map(sequence -> failure.tokenImage[sequence[0]])
-                .distinct()
-                .toList();
-        if (alternatives.size() <= MAX_LISTED_ALTERNATIVES) {
-            cause += "; expected " + String.join(" or ", alternatives);
-        }
-        return createSyntaxError(unexpected.beginLine, unexpected.beginColumn, cause);
-    }
-
-    private static LtqException createSyntaxError(int line, int column, @Nullable String cause) {
-        String text = String.valueOf(cause).replaceFirst("^Line \\d+, column \\d+: ", "");
-        return new LtqException(ErrorCode.INVALID_QUERY, formatPosition(line, column) + text);
     }
 }
