@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a query's requests into one batch per event loop. */
 final class PodSession implements FetchSession {
-    private static final FetchResult MALFORMED_URL = new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0);
-
     private final Requester requester;
     private final FetchListener listener;
     private final LoopRouter router;
@@ -36,7 +34,8 @@ final class PodSession implements FetchSession {
     public void requestDocument(int requestId, String iri, FetchPriority priority) {
         DocumentUrl url = DocumentUrl.parse(iri);
         if (url == null) {
-            listener.onResult(requestId, MALFORMED_URL);
+            listener.onResult(
+                    requestId, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0, DocumentUrl.describeRejection(iri)));
             return;
         }
         Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), priority);

@@ -11,11 +11,9 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.time.Duration;
@@ -116,9 +114,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
         AtomicBoolean first = new AtomicBoolean(true);
         TestServer server = startServer(Protocol.HTTP_2, call -> {
             if (first.getAndSet(false)) {
-                ChannelHandlerContext socket = call.getConnection().pipeline().firstContext();
-                new DefaultHttp2FrameWriter().writeGoAway(socket, 0, 0, Unpooled.EMPTY_BUFFER, socket.newPromise());
-                socket.flush();
+                call.sendGoAway(0, Http2Error.NO_ERROR);
             } else {
                 call.sendTurtle();
             }
@@ -133,7 +129,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
     void reportsPodThatDropsRequests(Protocol protocol) {
         TestServer server = startServer(protocol, call -> call.context().close());
 
-        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.UNREACHABLE, 0));
+        assertMissed(fetchDocument(server.getOrigin() + "/a/doc"), Reason.UNREACHABLE, "The server");
         assertThat(server.calls).hasSize(1);
     }
 
@@ -206,8 +202,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
     void blocksOriginsThatAreNotAllowed() {
         TestServer server = addServer(new TestServer(Protocol.HTTP_1, null, Call::sendTurtle));
         String suffix = ":" + server.getPort() + "/a/doc";
-        Missed blocked = new Missed(Reason.BLOCKED_ADDRESS, 0);
-        assertThat(fetchDocument("https://unlisted.test" + suffix)).isEqualTo(blocked);
+        assertMissed(fetchDocument("https://unlisted.test" + suffix), Reason.BLOCKED_ADDRESS, "--allow-origin");
 
         policy = new FetchPolicy(List.of(), List.of(), List.of(), List.of(), false);
 
@@ -218,7 +213,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
                                 "https://loopback.test" + suffix,
                                 "http://"),
                         null))
-                .containsOnly(blocked);
+                .allSatisfy(result -> assertMissed(result, Reason.BLOCKED_ADDRESS));
         assertThat(resolvedHosts).containsExactly("loopback.test");
         assertThat(getFetcher().getCount(FetchCounter.CONNECTIONS_OPENED)).isZero();
     }
@@ -248,6 +243,6 @@ class ConnectionHandlingTest extends LoopbackFixture {
                                 "https://other.test:" + trustedPort + "/doc",
                                 "https://pod.test:" + untrustedPort + "/doc"),
                         null))
-                .containsOnly(new Missed(Reason.UNREACHABLE, 0));
+                .allSatisfy(result -> assertMissed(result, Reason.UNREACHABLE, "certificate is not accepted"));
     }
 }

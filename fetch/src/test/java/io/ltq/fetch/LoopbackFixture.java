@@ -7,8 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.Reason;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
@@ -31,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /** A fetcher that may contact only the test's own servers. Tests change its fields before the first request. */
@@ -166,19 +169,25 @@ abstract class LoopbackFixture {
         List<CompletableFuture<FetchResult>> results = urls.stream()
                 .map(url -> new CompletableFuture<FetchResult>().orTimeout(2 * GENEROUS_TIMEOUT_MS, MILLISECONDS))
                 .toList();
+        startQuery(
+                urls,
+                credential,
+                predicates,
+                (requestId, result) -> results.get(requestId).complete(result));
+        return results;
+    }
+
+    void startQuery(List<String> urls, PodCredential credential, PredicateSet predicates, FetchListener listener) {
         long nowNanos = System.nanoTime();
         FetchContext context = new FetchContext(
                         "user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60)
                 .withPredicates(predicates);
-        FetchSession session = getFetcher()
-                .openSession(
-                        context, (requestId, result) -> results.get(requestId).complete(result));
+        FetchSession session = getFetcher().openSession(context, listener);
         sessions.add(session);
         for (int index = 0; index < urls.size(); index++) {
             session.requestDocument(index, urls.get(index), index == 0 ? FetchPriority.URGENT : FetchPriority.NORMAL);
         }
         session.flushRequests();
-        return results;
     }
 
     static List<String> createUrls(int count, IntFunction<String> urlFactory) {
@@ -190,6 +199,14 @@ abstract class LoopbackFixture {
             assertThat(calls.get(index).arrivalNanos() - calls.get(index - 10).arrivalNanos())
                     .isGreaterThan(SECONDS.toNanos(1));
         }
+    }
+
+    static void assertMissed(FetchResult result, Reason reason, String... detailParts) {
+        assertThat(result).isInstanceOfSatisfying(FetchResult.Missed.class, missed -> {
+            assertThat(missed.reason()).as("%s", missed).isEqualTo(reason);
+            assertThat(missed.detail()).isNotBlank();
+            Stream.of(detailParts).forEach(part -> assertThat(missed.detail()).contains(part));
+        });
     }
 
     static String getBodyText(FetchResult result) {

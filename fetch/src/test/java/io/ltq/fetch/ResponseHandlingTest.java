@@ -127,8 +127,8 @@ class ResponseHandlingTest extends LoopbackFixture {
                 })
                 .getOrigin();
 
-        assertThat(fetchDocument(origin + "/a/10001")).isEqualTo(new Missed(Reason.TOO_LARGE, 0));
-        assertThat(fetchDocument(origin + "/a/gzip")).isEqualTo(new Missed(Reason.TOO_LARGE, 0));
+        assertMissed(fetchDocument(origin + "/a/10001"), Reason.TOO_LARGE, "10000 bytes");
+        assertMissed(fetchDocument(origin + "/a/gzip"), Reason.TOO_LARGE, "10000 bytes");
         assertThat(fetchDocument(origin + "/a/image")).isEqualTo(new FetchResult.NotRdf("image/png"));
         assertThat(getBodyText(fetchDocument(origin + "/a/10000"))).hasSize(10_000);
     }
@@ -138,7 +138,7 @@ class ResponseHandlingTest extends LoopbackFixture {
     void failsOnHalfBody(Protocol protocol) {
         TestServer server = startServer(protocol, call -> call.sendHalfBody().addListener(ChannelFutureListener.CLOSE));
 
-        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.UNREACHABLE, 0));
+        assertMissed(fetchDocument(server.getOrigin() + "/a/doc"), Reason.UNREACHABLE, "The server");
     }
 
     @Test
@@ -149,7 +149,7 @@ class ResponseHandlingTest extends LoopbackFixture {
                 call -> call.sendResponse(
                         200, Arrays.copyOf(compressed, compressed.length - 9), "content-encoding", "gzip"));
 
-        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.HTTP_ERROR, 0));
+        assertMissed(fetchDocument(server.getOrigin() + "/a/doc"), Reason.HTTP_ERROR, "gzip");
     }
 
     @ParameterizedTest

@@ -24,6 +24,10 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -67,6 +71,18 @@ final class TestServer implements AutoCloseable {
             return context.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(TURTLE, UTF_8)));
         }
 
+        int getStreamId() {
+            return ((Http2StreamChannel) context.channel()).stream().id();
+        }
+
+        /** Bypasses the codec, which goes on reporting later requests. */
+        void sendGoAway(int lastStreamId, Http2Error error) {
+            ChannelHandlerContext socket = getConnection().pipeline().firstContext();
+            new DefaultHttp2FrameWriter()
+                    .writeGoAway(socket, lastStreamId, error.code(), Unpooled.EMPTY_BUFFER, socket.newPromise());
+            socket.flush();
+        }
+
         void stopReading() {
             getConnection().config().setAutoRead(false);
             getConnection().pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
@@ -95,6 +111,7 @@ final class TestServer implements AutoCloseable {
     private final Consumer<Call> handler;
     private final Channel listener;
     volatile Http2Settings settings = Http2Settings.defaultSettings().maxHeaderListSize(100_000);
+    volatile boolean announcesHeadLimit = true;
 
     TestServer(Protocol protocol, SslContext tls, Consumer<Call> handler) {
         this.protocol = protocol;
@@ -112,9 +129,7 @@ final class TestServer implements AutoCloseable {
                     }
                     channel.pipeline()
                             .addLast(
-                                    Http2FrameCodecBuilder.forServer()
-                                            .initialSettings(settings)
-                                            .build(),
+                                    createHttp2Codec(),
                                     new Http2MultiplexHandler(createInitializer(stream ->
                                             addCallHandler(stream, new Http2StreamFrameToHttpObjectCodec(true)))),
                                     new CallHandler());
@@ -144,6 +159,17 @@ final class TestServer implements AutoCloseable {
                 action.accept(channel);
             }
         };
+    }
+
+    /** Netty's decoder takes its limit from the settings that the codec is built with, and announces them when it is added. */
+    private Http2FrameCodec createHttp2Codec() {
+        Http2Settings announced = new Http2Settings().copyFrom(settings);
+        Http2FrameCodec codec =
+                Http2FrameCodecBuilder.forServer().initialSettings(announced).build();
+        if (!announcesHeadLimit) {
+            announced.remove(Http2CodecUtil.SETTINGS_MAX_HEADER_LIST_SIZE);
+        }
+        return codec;
     }
 
     private void addCallHandler(Channel channel, ChannelHandler codec) {

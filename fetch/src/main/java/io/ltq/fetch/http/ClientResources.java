@@ -5,20 +5,19 @@ import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What the HTTP clients of all event loops share: TLS contexts and the process-wide limits. Thread-safe. */
 public final class ClientResources {
     final TlsContexts tlsContexts;
+    final BodyBudget bodyBudget;
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final AtomicLong availableBodyBytes;
     private final Map<PodHttpClient, PoolBacklog> backlogsByClient = new ConcurrentHashMap<>();
 
     public ClientResources(FetchConfig config) {
         this.config = config;
         tlsContexts = new TlsContexts(config.extraCaCertificates());
-        availableBodyBytes = new AtomicLong(
+        bodyBudget = new BodyBudget(
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));
     }
 
@@ -59,14 +58,5 @@ public final class ClientResources {
 
     int getMaxDocumentBytes() {
         return config.maxDocumentBytes();
-    }
-
-    /** Reserves heap for a body in transfer, so that many large bodies together cannot exhaust it. */
-    boolean tryReserveBodyBytes(int byteCount) {
-        return availableBodyBytes.getAndUpdate(bytes -> bytes < byteCount ? bytes : bytes - byteCount) >= byteCount;
-    }
-
-    void releaseBodyBytes(int byteCount) {
-        availableBodyBytes.addAndGet(byteCount);
     }
 }

@@ -15,7 +15,6 @@ import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +60,9 @@ abstract class Connection {
     /** Stops receiving the response of {@code transfer}, without calling it. */
     abstract void cancelTransfer(Transfer transfer);
 
+    /** Lets the server send {@code increment} more bytes of the body of {@code transfer}. */
+    abstract void extendWindow(Transfer transfer, int increment);
+
     /** Returns whether a request that is not known to have arrived has lost its authority. */
     abstract boolean hasUnauthorizedRequest();
 
@@ -86,8 +88,8 @@ abstract class Connection {
     /** Returns for how long the server has sent nothing although an acknowledgement is due. */
     abstract long getSilenceNanos();
 
-    /** Fails the open transfers of this closed connection; {@code failure} is null if the peer closed it. */
-    abstract void failTransfers(@Nullable Failure failure);
+    /** Fails the open transfers of this closed connection. */
+    abstract void failTransfers(Failure failure);
 
     final boolean isClosed() {
         return closed;
@@ -120,13 +122,18 @@ abstract class Connection {
         });
     }
 
-    /** Resets the connection, discarding all unsent bytes. {@code failure} is null if the peer closed it. */
-    final void closeConnection(@Nullable Failure failure) {
+    /** Ends a connection that the server has closed, as {@code detail} describes. */
+    final void handlePeerClose(String detail) {
+        closedByPeer |= !closed;
+        closeConnection(new Failure(Failure.Kind.UNREACHABLE, detail));
+    }
+
+    /** Resets the connection, discarding all unsent bytes. */
+    final void closeConnection(Failure failure) {
         if (closed) {
             return;
         }
         closed = true;
-        closedByPeer = failure == null;
         // Closing from the first context bypasses the TLS handler, which would flush first.
         ChannelHandlerContext firstContext = channel.pipeline().firstContext();
         if (firstContext != null) {
@@ -148,7 +155,11 @@ abstract class Connection {
         boolean pathFailed = cause instanceof Errors.NativeIoException error
                 && error.expectedErr() != Errors.ERRNO_ECONNRESET_NEGATIVE
                 && error.expectedErr() != Errors.ERRNO_EPIPE_NEGATIVE;
-        closeConnection(pathFailed && !closed ? pool.handlePathFailure() : null);
+        if (pathFailed && !closed) {
+            closeConnection(pool.handlePathFailure());
+        } else {
+            handlePeerClose(NetworkErrors.describeError(cause));
+        }
     }
 
     private void endWrite(ChannelFuture write, List<Exchange> exchanges) {

@@ -150,7 +150,7 @@ final class ConnectionOpener {
             recordStep();
             return connection.readiness.whenComplete((ready, error) -> {
                 if (error != null) {
-                    connection.closeConnection(Failure.INTERRUPTED);
+                    connection.closeConnection(Failure.CLOSED_BY_CLIENT);
                 }
             });
         }
@@ -236,8 +236,8 @@ final class ConnectionOpener {
             } else {
                 pool.queue.failExchanges(
                         error instanceof Connector.BlockedAddressException
-                                ? Failure.BLOCKED_ADDRESS
-                                : Failure.UNREACHABLE);
+                                ? new Failure(Failure.Kind.BLOCKED_ADDRESS, String.valueOf(error.getMessage()))
+                                : new Failure(Failure.Kind.UNREACHABLE, NetworkErrors.describeError(error)));
             }
         }
     }

@@ -35,8 +35,8 @@ public final class Connector implements AutoCloseable {
     static final class BlockedAddressException extends IOException {
         private static final long serialVersionUID = 1;
 
-        BlockedAddressException(String origin) {
-            super("Origin " + origin + " is blocked; list it with --allow-origin");
+        BlockedAddressException(OriginRules rules) {
+            super(rules.describeBlock());
         }
     }
 
@@ -65,7 +65,7 @@ public final class Connector implements AutoCloseable {
     CompletableFuture<Channel> openChannel(OriginRules rules, List<String> protocols, Runnable stepListener) {
         Attempt attempt = new Attempt(Origin.parse(rules.origin()), protocols, stepListener);
         if (rules.blocked()) {
-            return CompletableFuture.failedFuture(new BlockedAddressException(rules.origin()));
+            return CompletableFuture.failedFuture(new BlockedAddressException(rules));
         }
         resolveHost(attempt.origin.host()).whenComplete((addresses, error) -> {
             if (error != null) {
@@ -76,7 +76,7 @@ public final class Connector implements AutoCloseable {
                     ? addresses
                     : addresses.stream().filter(AddressGuard::isPublic).toList();
             if (permitted.isEmpty()) {
-                attempt.result.completeExceptionally(new BlockedAddressException(rules.origin()));
+                attempt.result.completeExceptionally(new BlockedAddressException(rules));
             } else {
                 stepListener.run();
                 attempt.connectToFirst(permitted);

@@ -20,9 +20,14 @@ final class ContentDecoder {
             try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
                 decoded = input.readNBytes(maxBytes + 1);
             } catch (IOException e) {
-                return new Result(null, Failure.MALFORMED_RESPONSE);
+                return new Result(
+                        null,
+                        new Failure(
+                                Failure.Kind.PROTOCOL_ERROR, "The body has a Content-Encoding and is not valid gzip"));
             }
         }
-        return decoded.length > maxBytes ? new Result(null, Failure.TOO_LARGE) : new Result(Body.of(decoded), null);
+        return decoded.length > maxBytes
+                ? new Result(null, Failure.createTooLarge(maxBytes))
+                : new Result(Body.of(decoded), null);
     }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Handle#cancelExchange}.
  */
 public interface Exchange {
+    /** After this many interruptions, a request {@link #requiresOwnConnection}. */
+    int MAX_INTERRUPTION_COUNT = 2;
+
     enum WriteDecision {
         WRITE,
         /** Another request of the same pod is being written; ask again after that write. */
@@ -38,11 +41,20 @@ public interface Exchange {
 
     OriginRules getRules();
 
+    /** Returns the user to whom the memory for the response is charged. */
+    String getUser();
+
     /** Returns the fields to send besides those that every request has. */
     List<HeaderField> getHeaderFields();
 
-    /** Returns whether this is the retry of a request that failed with {@link Failure#STALE_CONNECTION}. */
+    /** Returns whether this is the retry of a request that failed with {@link Failure.Kind#STALE_CONNECTION}. */
     boolean requiresNewConnection();
+
+    /** Returns whether the request was {@link Failure.Kind#INTERRUPTED} so often that it must be tried alone on a connection. */
+    boolean requiresOwnConnection();
+
+    /** Returns whether a query still waits for the response. */
+    boolean isNeeded();
 
     /** An urgent request does not wait for the next batch, and a background request is the last to get a connection. */
     FetchPriority getPriority();

@@ -1,21 +1,41 @@
 package io.ltq.fetch.http;
 
-/** Why an exchange ended without a usable response. */
-public enum Failure {
-    /** The host resolves to no address that the address guard permits. */
-    BLOCKED_ADDRESS,
-    /** No connection could be established, or the server ended it or the stream before the end of the response. */
-    UNREACHABLE,
-    /** A reused connection ended before a response began; the server may have closed it while it was idle. */
-    STALE_CONNECTION,
-    /** The connection was lost or the stream refused for a reason that need not concern this request. */
-    INTERRUPTED,
-    /** TCP gave up on the connection although the origin still answers: the path or its listen backlog is full. */
-    CONGESTION,
-    /** This process reset the connection because it lost the authority for one of its requests. */
-    AUTHORITY_LOST,
-    /** Other large bodies in transfer use up the memory for them. */
-    NO_BUFFER_SPACE,
-    MALFORMED_RESPONSE,
-    TOO_LARGE
+/**
+ * Why an exchange ended without a usable response.
+ *
+ * @param httpStatus 0 without a response
+ * @param detail the cause, for the query's user; it has no credential and no resolved address
+ */
+public record Failure(Kind kind, int httpStatus, String detail) {
+    /** Who is responsible, which decides whether the request is repeated. */
+    public enum Kind {
+        /** The host resolves to no address that the address guard permits. */
+        BLOCKED_ADDRESS,
+        /** No connection could be established, or the server ended it or the stream before the end of the response. */
+        UNREACHABLE,
+        /** The server rejected this very request, or its response is malformed. That says nothing about its pod. */
+        PROTOCOL_ERROR,
+        TOO_LARGE,
+        /** TCP gave up on the connection, and the origin is silent. */
+        PATH_FAILED,
+        /** A reused connection ended before a response began; the server may have closed it while it was idle. */
+        STALE_CONNECTION,
+        /** A shared connection or its stream ended for a reason that any of its requests may have caused. */
+        INTERRUPTED,
+        /** The server did not process the request, or congestion on the path or in this process ended it. */
+        REFUSED,
+        /** This process ended the exchange: it lost its authority, or no query needs the response. */
+        WITHDRAWN
+    }
+
+    static final Failure CLOSED_BY_CLIENT = new Failure(Kind.INTERRUPTED, "The client closed the connection");
+    static final Failure AUTHORITY_LOST = new Failure(Kind.WITHDRAWN, "The node no longer owns the pod");
+
+    public Failure(Kind kind, String detail) {
+        this(kind, 0, detail);
+    }
+
+    static Failure createTooLarge(int maxBytes) {
+        return new Failure(Kind.TOO_LARGE, "The body exceeds the limit of " + maxBytes + " bytes");
+    }
 }

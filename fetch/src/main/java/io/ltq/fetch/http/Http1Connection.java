@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.FetchCounter;
@@ -95,7 +94,12 @@ final class Http1Connection extends Connection {
     void cancelTransfer(Transfer cancelled) {
         updateConfirmation(cancelled);
         transfer = null;
-        closeConnection(Failure.INTERRUPTED);
+        closeConnection(Failure.CLOSED_BY_CLIENT);
+    }
+
+    @Override
+    void extendWindow(Transfer current, int increment) {
+        channel.config().setAutoRead(true);
     }
 
     /** Without epoll there is no evidence, and the timeout runs from the write. */
@@ -159,15 +163,14 @@ final class Http1Connection extends Connection {
     }
 
     @Override
-    void failTransfers(@Nullable Failure failure) {
+    void failTransfers(Failure failure) {
         Transfer failed = transfer;
         transfer = null;
-        if (failed != null) {
-            if (failure == null) {
-                recordAccept();
-            }
-            failed.failTransfer(requireNonNullElse(
-                    failure, reused && !failed.hasHead() ? Failure.STALE_CONNECTION : Failure.UNREACHABLE));
+        if (failed != null && isClosedByPeer()) {
+            recordAccept();
+            failed.failByPeerClose(failure, reused);
+        } else if (failed != null) {
+            failed.failTransfer(failure);
         }
     }
 
@@ -234,13 +237,13 @@ final class Http1Connection extends Connection {
             if (current == null || message.decoderResult().isFailure()) {
                 closeConnection(
                         message.decoderResult().cause() instanceof PrematureChannelClosureException
-                                ? Failure.UNREACHABLE
-                                : Failure.MALFORMED_RESPONSE);
+                                ? new Failure(Failure.Kind.UNREACHABLE, "The server closed the connection")
+                                : new Failure(Failure.Kind.PROTOCOL_ERROR, "The response is not valid HTTP/1.1"));
                 return;
             }
             if (message instanceof HttpResponse response && response.status().code() >= 200) {
                 if (reused && response.status().code() == REQUEST_TIMEOUT_STATUS) {
-                    closeConnection(Failure.STALE_CONNECTION);
+                    closeConnection(new Failure(Failure.Kind.STALE_CONNECTION, "The server answered 408"));
                     return;
                 }
                 keepAlive = HttpUtil.isKeepAlive(response);
@@ -255,15 +258,16 @@ final class Http1Connection extends Connection {
             }
             if (message instanceof HttpContent content && current.hasHead()) {
                 current.receiveContent(content.content(), content.content().readableBytes());
+                channel.config().setAutoRead(message instanceof LastHttpContent || !current.isBlocked());
                 if (message instanceof LastHttpContent && awaitingCloseNotify && !channel.isActive()) {
-                    closeConnection(null);
+                    handlePeerClose("The server closed the connection without TLS close_notify");
                 } else if (message instanceof LastHttpContent && !isClosed()) {
                     transfer = null;
                     reused = true;
                     if (keepAlive && channel.isActive() && !isWriteBlocked()) {
                         pool.updateConnection(Http1Connection.this, true, true);
                     } else {
-                        closeConnection(null);
+                        handlePeerClose("The server closed the connection");
                     }
                     current.receiveEnd();
                 }
@@ -279,7 +283,7 @@ final class Http1Connection extends Connection {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            closeConnection(null);
+            handlePeerClose("The server closed the connection");
         }
 
         @Override

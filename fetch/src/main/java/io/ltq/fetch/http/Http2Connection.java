@@ -12,6 +12,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Settings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -47,6 +48,9 @@ final class Http2Connection extends Connection {
     private final List<Exchange> answered = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private long maxStreamCount = Integer.MAX_VALUE;
+    /** The failure of the open streams if the server has announced an error, which precedes its close. */
+    private @Nullable Failure announcedFailure;
+
     private int nextStreamId = 1;
     private boolean draining;
     /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
@@ -104,6 +108,13 @@ final class Http2Connection extends Connection {
     }
 
     @Override
+    void extendWindow(Transfer transfer, int increment) {
+        writeControlFrame(Http2Frames.writeWindowUpdate(
+                transfer.streamId, increment, channel.alloc().ioBuffer(16)));
+        client.flushLater(channel);
+    }
+
+    @Override
     boolean hasUnauthorizedRequest() {
         return liveness.hasUnauthorizedRequest(client.clock.getNanos());
     }
@@ -144,11 +155,29 @@ final class Http2Connection extends Connection {
     }
 
     @Override
-    void failTransfers(@Nullable Failure failure) {
+    void failTransfers(Failure failure) {
         List<Transfer> failed = List.copyOf(streams.values());
         streams.clear();
-        failed.forEach(transfer -> transfer.failTransfer(requireNonNullElse(failure, Failure.INTERRUPTED)));
+        for (Transfer transfer : failed) {
+            if (announcedFailure != null) {
+                failSuspect(transfer, announcedFailure);
+            } else if (!isClosedByPeer()) {
+                transfer.failTransfer(failure);
+            } else if (pool.isExclusive()) {
+                transfer.failByPeerClose(failure, transfer.streamId > 1);
+                recordRejection(transfer);
+            } else {
+                failSuspect(transfer, failure);
+            }
+        }
         liveness.boundArrivals();
+    }
+
+    /** Ends the connection because the server has violated the protocol as {@code description} says. */
+    void handleProtocolError(String description) {
+        closeConnection(new Failure(
+                pool.isExclusive() ? Failure.Kind.PROTOCOL_ERROR : Failure.Kind.INTERRUPTED,
+                "The response is not valid HTTP/2: " + description));
     }
 
     /** Records that bytes were read, before their frames are decoded. */
@@ -186,6 +215,7 @@ final class Http2Connection extends Connection {
             if (direct) {
                 transfer.boundArrivalByConfirmation();
             }
+            recordAcceptance(transfer, head.getStatus());
             transfer.receiveHead(head);
         }
         if (endOfStream) {
@@ -193,48 +223,72 @@ final class Http2Connection extends Connection {
         }
     }
 
-    void receiveData(int streamId, ByteBuf data, boolean endOfStream) {
+    void receiveData(int streamId, ByteBuf data, int padding, boolean endOfStream) {
         Transfer transfer = streams.get(streamId);
         if (transfer == null) {
             return;
         }
         if (!transfer.hasHead()) {
-            transfer.abortTransfer(Failure.MALFORMED_RESPONSE);
+            transfer.abortTransfer(
+                    new Failure(Failure.Kind.PROTOCOL_ERROR, "The response has DATA before a valid status"));
             return;
         }
         transfer.receiveContent(data, data.readableBytes());
         if (endOfStream) {
             endStream(transfer);
+        } else if (padding > 0 && !transfer.isReceived()) {
+            extendWindow(transfer, padding);
         }
     }
 
-    void receiveReset(int streamId, Failure failure) {
-        Transfer transfer = streams.get(streamId);
-        if (transfer != null) {
-            liveness.recordAnswer(transfer, client.clock.getNanos());
-            failStream(streamId, failure);
+    void receiveReset(int streamId, long errorCode) {
+        Transfer transfer = streams.remove(streamId);
+        if (transfer == null) {
+            return;
         }
+        liveness.recordAnswer(transfer, client.clock.getNanos());
+        Http2Error error = getError(errorCode);
+        Failure failure = new Failure(Failure.Kind.UNREACHABLE, "The server reset the stream with " + error);
+        switch (error) {
+            case REFUSED_STREAM -> transfer.failUnprocessed(failure.detail());
+            case ENHANCE_YOUR_CALM, PROTOCOL_ERROR, FRAME_SIZE_ERROR, COMPRESSION_ERROR ->
+                failSuspect(transfer, failure);
+            default -> transfer.failTransfer(failure);
+        }
+        reportState();
     }
 
     void receivePingAck() {
         liveness.recordPingAck(client.clock.getNanos());
     }
 
-    void receiveGoAway(int lastStreamId) {
+    void receiveGoAway(int lastStreamId, long errorCode) {
         draining = true;
-        if (isWriteBlocked()) {
-            closeConnection(Failure.INTERRUPTED);
+        Http2Error error = getError(errorCode);
+        String detail = "The server ended the connection with GOAWAY " + error;
+        if (error != Http2Error.NO_ERROR) {
+            announcedFailure = new Failure(Failure.Kind.UNREACHABLE, detail);
+        } else if (lastStreamId < nextStreamId - 2 && !pool.isExclusive()) {
+            pool.limits.recordRequestLimit(getRequestNumber(lastStreamId));
         }
         for (int streamId : streams.keySet().toIntArray()) {
-            if (streamId > lastStreamId) {
-                failStream(streamId, Failure.INTERRUPTED);
+            Transfer transfer = streamId > lastStreamId ? streams.remove(streamId) : null;
+            // A server that fails while it decodes a request does not count it as processed.
+            if (transfer != null && announcedFailure != null) {
+                failSuspect(transfer, announcedFailure);
+            } else if (transfer != null) {
+                transfer.failUnprocessed(detail);
             }
+        }
+        if (isWriteBlocked()) {
+            closeConnection(Failure.CLOSED_BY_CLIENT);
         }
         reportState();
     }
 
     void applySettings(Http2Settings settings) {
         maxStreamCount = Math.max(1, requireNonNullElse(settings.maxConcurrentStreams(), maxStreamCount));
+        pool.limits.applySettings(settings, maxStreamCount);
         if (settings.headerTableSize() != null) {
             encoder.setMaxTableBytes(settings.headerTableSize());
         }
@@ -246,7 +300,7 @@ final class Http2Connection extends Connection {
         writeControlFrame(frame);
         channel.flush();
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
-            closeConnection(Failure.INTERRUPTED);
+            closeConnection(Failure.CLOSED_BY_CLIENT);
         }
     }
 
@@ -276,6 +330,9 @@ final class Http2Connection extends Connection {
         ByteBuf output = channel.alloc().ioBuffer(8192);
         while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < maxBytes) {
             Exchange exchange = queue.remove();
+            if (pool.tryMoveExchange(exchange)) {
+                continue;
+            }
             Transfer transfer = new Transfer(exchange, this, nextStreamId);
             switch (exchange.beginWrite(transfer)) {
                 case WRITE -> {
@@ -308,12 +365,41 @@ final class Http2Connection extends Connection {
         channel.write(frame).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
-    private void failStream(int streamId, Failure failure) {
-        Transfer transfer = streams.remove(streamId);
-        if (transfer != null) {
+    /** Fails a transfer that may have caused {@code failure}. Only on an exclusive connection is that certain. */
+    private void failSuspect(Transfer transfer, Failure failure) {
+        if (!pool.isExclusive()) {
+            transfer.failTransfer(new Failure(Failure.Kind.INTERRUPTED, failure.detail()));
+        } else if (transfer.hasHead()) {
             transfer.failTransfer(failure);
-            reportState();
+        } else {
+            transfer.failTransfer(RequestSize.createRejection(transfer.exchange, 0, failure.detail()));
+            recordRejection(transfer);
         }
+    }
+
+    private void recordRejection(Transfer transfer) {
+        if (!transfer.hasHead() && transfer.streamId == 1) {
+            pool.limits.recordRejectedSize(transfer.exchange);
+        }
+    }
+
+    private void recordAcceptance(Transfer transfer, int status) {
+        if (!pool.isExclusive()) {
+            if (!draining) {
+                pool.limits.recordAnswer(getRequestNumber(transfer.streamId));
+            }
+        } else if (!RequestSize.isRejection(status, transfer.exchange)) {
+            pool.limits.recordAcceptedSize(transfer.exchange);
+        }
+    }
+
+    private static int getRequestNumber(int streamId) {
+        return (streamId + 1) >>> 1;
+    }
+
+    /** An unknown code may be treated as INTERNAL_ERROR (RFC 9113, section 7). */
+    private static Http2Error getError(long errorCode) {
+        return requireNonNullElse(Http2Error.valueOf(errorCode), Http2Error.INTERNAL_ERROR);
     }
 
     private boolean setCorked(boolean corked) {
@@ -333,12 +419,17 @@ final class Http2Connection extends Connection {
     }
 
     private boolean hasCapacity() {
-        return !isClosed() && !isExhausted() && streams.size() < maxStreamCount;
+        return !isClosed()
+                && !isExhausted()
+                && (pool.isExclusive()
+                        ? streams.isEmpty()
+                        : streams.size() < maxStreamCount
+                                && getRequestNumber(nextStreamId) <= pool.limits.getMaxRequestCount());
     }
 
     private void reportState() {
         if (isExhausted() && streams.isEmpty()) {
-            closeConnection(Failure.INTERRUPTED);
+            closeConnection(Failure.CLOSED_BY_CLIENT);
         }
         if (!isClosed() && (hasCapacity() != reportedAvailable || streams.isEmpty() != reportedIdle)) {
             reportedAvailable = hasCapacity();

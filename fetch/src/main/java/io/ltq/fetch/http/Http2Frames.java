@@ -9,7 +9,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 
 /** Writes the few frames (RFC 9113, section 6) that a client needs if it sends only GET requests. */
 final class Http2Frames {
-    /** Flow control is not used to slow a server: a body over the size limit is cancelled instead. */
+    /** The connection's window never slows a server: a blocked stream must not delay the others. */
     static final int WINDOW_BYTES = 1 << 30;
 
     private static final int MAX_PAYLOAD_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
@@ -21,8 +21,8 @@ final class Http2Frames {
         output.writeBytes(Http2CodecUtil.connectionPrefaceBuf());
         writeFrameHeader(2 * SETTING_BYTES, Http2FrameTypes.SETTINGS, 0, 0, output);
         output.writeShort(Http2CodecUtil.SETTINGS_ENABLE_PUSH).writeInt(0);
-        output.writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE).writeInt(WINDOW_BYTES);
-        return writeWindowUpdate(WINDOW_BYTES, output);
+        output.writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE).writeInt(BodyBuffer.INITIAL_WINDOW_BYTES);
+        return writeWindowUpdate(0, WINDOW_BYTES, output);
     }
 
     static ByteBuf writeSettingsAck(ByteBuf output) {
@@ -38,8 +38,8 @@ final class Http2Frames {
                 .writeLong(data);
     }
 
-    static ByteBuf writeWindowUpdate(int increment, ByteBuf output) {
-        return writeFrameHeader(Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, 0, output)
+    static ByteBuf writeWindowUpdate(int streamId, int increment, ByteBuf output) {
+        return writeFrameHeader(Integer.BYTES, Http2FrameTypes.WINDOW_UPDATE, 0, streamId, output)
                 .writeInt(increment);
     }
 

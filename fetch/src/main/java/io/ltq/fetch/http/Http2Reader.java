@@ -44,7 +44,7 @@ final class Http2Reader extends ByteToMessageDecoder {
             frameReader.readFrame(context, frames, listener);
         } catch (Http2Exception e) {
             input.skipBytes(input.readableBytes());
-            connection.closeConnection(Failure.INTERRUPTED);
+            connection.handleProtocolError(String.valueOf(e.getMessage()));
         }
     }
 
@@ -52,7 +52,7 @@ final class Http2Reader extends ByteToMessageDecoder {
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
         frameReader.close();
-        connection.closeConnection(null);
+        connection.handlePeerClose("The server closed the connection");
     }
 
     @Override
@@ -92,10 +92,10 @@ final class Http2Reader extends ByteToMessageDecoder {
             consumedWindowBytes += data.readableBytes() + padding;
             if (consumedWindowBytes > Http2Frames.WINDOW_BYTES / 2) {
                 connection.sendControlFrame(Http2Frames.writeWindowUpdate(
-                        consumedWindowBytes, context.alloc().ioBuffer()));
+                        0, consumedWindowBytes, context.alloc().ioBuffer()));
                 consumedWindowBytes = 0;
             }
-            connection.receiveData(streamId, data, endOfStream);
+            connection.receiveData(streamId, data, padding, endOfStream);
             return 0;
         }
 
@@ -120,9 +120,7 @@ final class Http2Reader extends ByteToMessageDecoder {
 
         @Override
         public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-            connection.receiveReset(
-                    streamId,
-                    errorCode == Http2Error.REFUSED_STREAM.code() ? Failure.INTERRUPTED : Failure.UNREACHABLE);
+            connection.receiveReset(streamId, errorCode);
         }
 
         @Override
@@ -145,7 +143,7 @@ final class Http2Reader extends ByteToMessageDecoder {
 
         @Override
         public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
-            connection.receiveGoAway(lastStreamId);
+            connection.receiveGoAway(lastStreamId, errorCode);
         }
     }
 }

@@ -10,10 +10,14 @@ import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One origin's connections and the exchanges that wait for one. An exchange is not bound to a connection attempt: it
- * takes whichever connection is available first. Confined to its event loop.
+ * takes whichever connection is available first.
+ *
+ * <p>A request that might make an HTTP/2 server end a shared connection moves to the origin's exclusive pool, whose connections
+ * carry one request at a time. Confined to its event loop.
  */
 final class OriginPool {
     /** If TCP gives up although the origin has sent something this recently, the path is congested, not broken. */
@@ -30,6 +34,7 @@ final class OriginPool {
     final ExchangeQueue queue = new ExchangeQueue();
     final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
     final ConnectionOpener opener;
+    final ServerLimits limits;
 
     /** Since when {@link #queue} has not been empty. */
     long backlogStartNanos;
@@ -44,20 +49,26 @@ final class OriginPool {
     /** The last is used first, so that surplus connections stay idle and expire. */
     private final ConnectionList available = new ConnectionList();
 
+    /** Null unless this is an exclusive pool. */
+    private final @Nullable OriginPool sharedPool;
+
+    private @Nullable OriginPool exclusivePool;
     private int establishedCount;
     private long respondingUntilNanos;
-    /** Whether the origin speaks HTTP/2, or may do so until ALPN says otherwise. */
+    /** Whether requests share HTTP/2 connections, or may do so until ALPN says otherwise. */
     private boolean multiplexed;
 
     private boolean dispatchRequested;
 
-    OriginPool(PodHttpClient client, OriginRules rules) {
+    OriginPool(PodHttpClient client, OriginRules rules, @Nullable OriginPool sharedPool) {
+        this.sharedPool = sharedPool;
+        limits = sharedPool == null ? new ServerLimits() : sharedPool.limits;
         this.client = client;
         this.rules = rules;
         origin = Origin.parse(rules.origin());
         authority = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
         http1CommonHead = Http1Connection.encodeCommonHead(authority);
-        multiplexed = origin.secure() || rules.http2PriorKnowledge();
+        multiplexed = !isExclusive() && (origin.secure() || rules.http2PriorKnowledge());
         opener = new ConnectionOpener(this, client);
     }
 
@@ -71,6 +82,27 @@ final class OriginPool {
         } else {
             requestDispatch();
         }
+    }
+
+    boolean isExclusive() {
+        return sharedPool != null;
+    }
+
+    /** Moves {@code exchange}, which is about to be written over HTTP/2, to the origin's other pool if it belongs there. */
+    boolean tryMoveExchange(Exchange exchange) {
+        boolean shareable = !exchange.requiresOwnConnection() && limits.acceptsSize(exchange);
+        if (shareable != isExclusive()) {
+            return false;
+        }
+        if (sharedPool != null) {
+            sharedPool.addExchange(exchange);
+            return true;
+        }
+        if (exclusivePool == null) {
+            exclusivePool = new OriginPool(client, rules, this);
+        }
+        exclusivePool.addExchange(exchange);
+        return true;
     }
 
     void requestDispatch() {
@@ -93,7 +125,7 @@ final class OriginPool {
         }
         int shortfall = available.isEmpty() ? queue.getAnyConnectionCount() : 0;
         int neededCount = shortfall + queue.getNewConnectionCount();
-        boolean opened = opener.openConnections(multiplexed ? Math.min(neededCount, 1) : neededCount);
+        boolean opened = opener.openConnections(multiplexed ? limits.countConnections(neededCount) : neededCount);
         if (hasExchanges()) {
             client.backlogMonitor.monitorPool(this);
         }
@@ -141,7 +173,7 @@ final class OriginPool {
         while (!multiplexed
                 && !available.isEmpty()
                 && acceptQueue.tryReleaseConnection(nowNanos - available.getFirst().idleSinceNanos, nowNanos)) {
-            available.getFirst().closeConnection(Failure.INTERRUPTED);
+            available.getFirst().closeConnection(Failure.CLOSED_BY_CLIENT);
         }
     }
 
@@ -162,22 +194,23 @@ final class OriginPool {
         long nowNanos = client.clock.updateTime();
         if (nowNanos - roundTrips.getLastReceiptNanos() < MAX_CONGESTED_SILENCE_NANOS) {
             opener.recordPathCongestion(nowNanos);
-            return Failure.CONGESTION;
+            return new Failure(Failure.Kind.REFUSED, "The network path to the server is congested");
         }
         // Each idle connection to a lost host would hold a retry until TCP gives up again.
         while (!multiplexed && !available.isEmpty()) {
-            available.getLast().closeConnection(Failure.INTERRUPTED);
+            available.getLast().closeConnection(Failure.CLOSED_BY_CLIENT);
         }
-        return Failure.INTERRUPTED;
+        return new Failure(Failure.Kind.PATH_FAILED, "The server's host stopped acknowledging packets");
     }
 
     /** Starts the protocol that {@code channel} has negotiated. */
     Connection createConnection(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        multiplexed = tls == null
+        boolean http2 = tls == null
                 ? rules.http2PriorKnowledge()
                 : ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
-        return multiplexed ? new Http2Connection(this, channel) : new Http1Connection(this, channel);
+        multiplexed = http2 && !isExclusive();
+        return http2 ? new Http2Connection(this, channel) : new Http1Connection(this, channel);
     }
 
     void addConnection(Connection connection) {
@@ -191,13 +224,17 @@ final class OriginPool {
     }
 
     void removeIfUnused() {
-        if (establishedCount > 0 || opener.getAttemptCount() > 0 || hasExchanges()) {
+        if (establishedCount > 0 || opener.getAttemptCount() > 0 || hasExchanges() || exclusivePool != null) {
             return;
         }
         if (opener.isPathCongested(client.clock.getNanos())) {
             client.dispatchOnNextTick(this);
         } else {
             client.removePool(this);
+            if (sharedPool != null && equals(sharedPool.exclusivePool)) {
+                sharedPool.exclusivePool = null;
+                sharedPool.removeIfUnused();
+            }
         }
     }
 

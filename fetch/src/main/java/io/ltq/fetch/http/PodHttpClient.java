@@ -52,6 +52,7 @@ public final class PodHttpClient implements AutoCloseable {
     final FetchCounters counters;
     final CongestionDetector congestion = new CongestionDetector();
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
+    final LargeTransfers largeTransfers = new LargeTransfers();
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
@@ -89,7 +90,7 @@ public final class PodHttpClient implements AutoCloseable {
     public void submitExchange(Exchange exchange) {
         OriginPool pool = pools.get(exchange.getRules());
         if (pool == null) {
-            pool = new OriginPool(this, exchange.getRules());
+            pool = new OriginPool(this, exchange.getRules(), null);
             pools.put(pool.rules, pool);
             backlogMonitor.addPool(pool);
         }
@@ -113,6 +114,7 @@ public final class PodHttpClient implements AutoCloseable {
             nextMonitoringNanos = clock.getNanos() + MONITORING_INTERVAL_NANOS;
             monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
         }
+        largeTransfers.reviewTransfers();
         backlogMonitor.reviewPoolsIfDue(clock.getNanos());
         boolean closedOne = true;
         while (closedOne) {
@@ -249,7 +251,7 @@ public final class PodHttpClient implements AutoCloseable {
                 || oldest.pool.needsIdleConnections()) {
             return false;
         }
-        oldest.closeConnection(Failure.INTERRUPTED);
+        oldest.closeConnection(Failure.CLOSED_BY_CLIENT);
         return true;
     }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ final class Transfer implements Exchange.Handle {
     private long confirmedNanos = UNCONFIRMED;
 
     private long lastProgressNanos;
+    /** For how long in all the server was not allowed to send. */
+    private long blockedNanos;
+
     private boolean arrivalBounded;
     /** Whether {@link UnreadRequests} will bound the arrival. */
     private boolean awaitingEvidence;
@@ -110,15 +114,24 @@ final class Transfer implements Exchange.Handle {
         // With a congestion window of one segment, even a small body follows its head by a round trip.
         lastProgressNanos = Math.max(sentNanos, nowNanos - TOLERATED_TRANSIT_NANOS);
         boundArrival(0);
-        if (!exchange.onHead(responseHead)) {
+        int status = responseHead.getStatus();
+        if (RequestSize.isRejection(status, exchange)) {
+            abortTransfer(RequestSize.createRejection(exchange, status, "The server answered " + status));
             return;
         }
+        boolean needsBody = exchange.onHead(responseHead);
         ClientResources resources = connection.client.resources;
-        contentLength = responseHead.getNumber(Field.CONTENT_LENGTH);
-        if (contentLength > resources.getMaxDocumentBytes()) {
-            abortTransfer(Failure.TOO_LARGE);
+        int declaredLength = responseHead.getNumber(Field.CONTENT_LENGTH);
+        if (!needsBody) {
+            if (declaredLength > MAX_DISCARDED_BYTES && status != HttpResponseStatus.NOT_MODIFIED.code()) {
+                discardBody();
+            }
+        } else if (declaredLength > resources.getMaxDocumentBytes()) {
+            abortTransfer(Failure.createTooLarge(resources.getMaxDocumentBytes()));
         } else {
-            buffer = new BodyBuffer(resources, contentLength);
+            contentLength = declaredLength;
+            buffer = new BodyBuffer(resources, exchange.getUser(), contentLength);
+            extendWindowIfNeeded(buffer);
         }
     }
 
@@ -128,11 +141,49 @@ final class Transfer implements Exchange.Handle {
             lastProgressNanos = connection.client.clock.updateTime();
         }
         receivedBytes += count;
-        Failure failure = buffer == null ? null : buffer.appendBytes(source, count);
-        if (failure != null) {
+        if (buffer == null) {
+            if (!ended && receivedBytes > MAX_DISCARDED_BYTES) {
+                discardBody();
+            }
+            return;
+        }
+        Failure failure = buffer.appendBytes(source, count);
+        if (failure == null) {
+            extendWindowIfNeeded(buffer);
+        } else {
             abortTransfer(failure);
-        } else if (!ended && buffer == null && receivedBytes > MAX_DISCARDED_BYTES) {
-            abortTransfer(Failure.TOO_LARGE);
+        }
+    }
+
+    /** Returns whether the server must wait for room in the {@link BodyBudget}. */
+    boolean isBlocked() {
+        return buffer != null && buffer.isBlocked();
+    }
+
+    int getMaxBodyBytes() {
+        return buffer == null ? 0 : buffer.getMaxLength();
+    }
+
+    void reviewLargeBody() {
+        BodyBuffer current = buffer;
+        if (current == null) {
+            return;
+        }
+        if (!exchange.isNeeded()) {
+            abortTransfer(new Failure(Failure.Kind.WITHDRAWN, "No query needs the response"));
+            return;
+        }
+        if (current.isBlocked()) {
+            long nowNanos = connection.client.clock.getNanos();
+            blockedNanos += nowNanos - lastProgressNanos;
+            lastProgressNanos = nowNanos;
+        }
+        extendWindowIfNeeded(current);
+    }
+
+    void tryUnblockByExemption() {
+        if (buffer != null) {
+            announceWindow(buffer.tryExtendWindowByExemption());
         }
     }
 
@@ -140,8 +191,14 @@ final class Transfer implements Exchange.Handle {
         if (ended) {
             return;
         }
-        if (head == null || (contentLength >= 0 && receivedBytes != contentLength)) {
-            failTransfer(Failure.UNREACHABLE);
+        if (head == null) {
+            failTransfer(new Failure(Failure.Kind.UNREACHABLE, "The server ended the stream without a response"));
+            return;
+        }
+        if (contentLength >= 0 && receivedBytes != contentLength) {
+            failTransfer(new Failure(
+                    Failure.Kind.UNREACHABLE,
+                    "The body has " + receivedBytes + " bytes, but its Content-Length is " + contentLength));
             return;
         }
         ended = true;
@@ -161,6 +218,29 @@ final class Transfer implements Exchange.Handle {
         exchange.onFailure(failure);
     }
 
+    /**
+     * Ends the only transfer of a connection that the server has closed. {@code reused} is whether it had carried another
+     * request before.
+     */
+    void failByPeerClose(Failure failure, boolean reused) {
+        if (hasHead()) {
+            failTransfer(
+                    new Failure(failure.kind(), failure.detail() + " after " + receivedBytes + " bytes of the body"));
+        } else if (reused) {
+            failTransfer(new Failure(Failure.Kind.STALE_CONNECTION, failure.detail()));
+        } else if (RequestSize.countHeadBytes(exchange) > RequestSize.UNIVERSAL_BYTES) {
+            failTransfer(RequestSize.createRejection(exchange, 0, failure.detail()));
+        } else {
+            failTransfer(failure);
+        }
+    }
+
+    /** Ends a transfer that the server has declared it will never process, so that it cannot reach its pod from now on. */
+    void failUnprocessed(String detail) {
+        boundArrival(0);
+        failTransfer(new Failure(Failure.Kind.REFUSED, detail));
+    }
+
     void abortTransfer(Failure failure) {
         connection.cancelTransfer(this);
         failTransfer(failure);
@@ -175,8 +255,8 @@ final class Transfer implements Exchange.Handle {
     @Override
     public boolean hasTimedOut(long timeoutNanos) {
         long nowNanos = connection.client.clock.getNanos();
-        long overdueNanos = nowNanos - sentNanos - timeoutNanos;
-        if (overdueNanos < 0) {
+        long overdueNanos = nowNanos - sentNanos - blockedNanos - timeoutNanos;
+        if (overdueNanos < 0 || isBlocked()) {
             return false;
         }
         connection.updateConfirmation(this);
@@ -203,6 +283,24 @@ final class Transfer implements Exchange.Handle {
         if (!ended) {
             connection.cancelTransfer(this);
             endWithoutBody();
+        }
+    }
+
+    private void discardBody() {
+        cancelExchange();
+        exchange.onComplete(null);
+    }
+
+    private void extendWindowIfNeeded(BodyBuffer current) {
+        if (current.needsLargerWindow()) {
+            connection.client.largeTransfers.addTransfer(this);
+            announceWindow(current.tryExtendWindow());
+        }
+    }
+
+    private void announceWindow(int increment) {
+        if (increment > 0) {
+            connection.extendWindow(this, increment);
         }
     }
 
@@ -240,7 +338,7 @@ final class Transfer implements Exchange.Handle {
         int maxBytes = connection.client.resources.getMaxDocumentBytes();
         ContentDecoder.Result result =
                 ContentDecoder.decodeContent(bytes, encoding, Math.min(maxBytes, MAX_INLINE_BYTES));
-        if (result.failure() != Failure.TOO_LARGE) {
+        if (result.failure() == null || result.failure().kind() != Failure.Kind.TOO_LARGE) {
             reportDecoded(received, result);
             return;
         }

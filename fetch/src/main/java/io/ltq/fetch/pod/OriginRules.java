@@ -18,4 +18,9 @@ public record OriginRules(
         boolean acceptsBearer,
         boolean uniform,
         boolean http2PriorKnowledge,
-        boolean named) {}
+        boolean named) {
+    /** Returns the message for a request that the policy or the address guard forbids. */
+    public String describeBlock() {
+        return "Origin " + origin + " is blocked; list it with --allow-origin";
+    }
+}

@@ -66,6 +66,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public String getUser() {
+        return request.user;
+    }
+
+    @Override
     public List<HeaderField> getHeaderFields() {
         return headerFields;
     }
@@ -78,6 +83,16 @@ final class PodExchange implements Exchange {
     @Override
     public boolean requiresNewConnection() {
         return request.requiresNewConnection;
+    }
+
+    @Override
+    public boolean requiresOwnConnection() {
+        return request.requiresOwnConnection;
+    }
+
+    @Override
+    public boolean isNeeded() {
+        return request.isNeeded();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
@@ -33,6 +34,7 @@ final class PodRequest {
     final PodLocation location;
     final String user;
     final boolean requiresNewConnection;
+    final boolean requiresOwnConnection;
     final FetchPriority priority;
     final boolean keepsFresh;
     final @Nullable Credential credential;
@@ -79,6 +81,7 @@ final class PodRequest {
         location = waiter.location;
         user = waiter.requester.context.user();
         requiresNewConnection = waiter.requiresNewConnection;
+        requiresOwnConnection = waiter.interruptionCount >= Exchange.MAX_INTERRUPTION_COUNT;
         credential = token == null ? null : requireNonNull(waiter.credential);
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }

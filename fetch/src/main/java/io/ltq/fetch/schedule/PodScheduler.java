@@ -72,7 +72,10 @@ public final class PodScheduler {
         if (waiter.requester.isClosed()) {
             outcomes.discardWaiter(waiter);
         } else if (waiter.location.rules().blocked()) {
-            outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0));
+            outcomes.completeWaiter(
+                    waiter,
+                    new FetchResult.Missed(
+                            Reason.BLOCKED_ADDRESS, 0, waiter.location.rules().describeBlock()));
         } else if (credential == null) {
             admitWaiter(waiter, null);
         } else if (credential.bearerToken() != null) {

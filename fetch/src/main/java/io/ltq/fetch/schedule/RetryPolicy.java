@@ -11,6 +11,7 @@ import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.ResponseHead;
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
+import java.util.EnumSet;
 import java.util.Set;
 
 /** Decides which responses and failures lead to another request, and obeys a pod's request to pause. */
@@ -24,8 +25,8 @@ final class RetryPolicy {
     /** A failing pod may be skipped for 5 s at most. */
     private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
 
-    private static final Set<Failure> NETWORK_FAILURES =
-            Set.of(Failure.UNREACHABLE, Failure.INTERRUPTED, Failure.CONGESTION);
+    private static final Set<Failure.Kind> NETWORK_FAILURES = EnumSet.of(
+            Failure.Kind.UNREACHABLE, Failure.Kind.PATH_FAILED, Failure.Kind.INTERRUPTED, Failure.Kind.REFUSED);
 
     private final PodScheduler scheduler;
 
@@ -61,35 +62,43 @@ final class RetryPolicy {
 
     void handleFailure(PodRequest request, Failure failure) {
         // A process without authority may itself be cut off from the network.
-        if (NETWORK_FAILURES.contains(failure) && scheduler.getPermitCount(request.location.shard()) == 0) {
+        if (NETWORK_FAILURES.contains(failure.kind()) && scheduler.getPermitCount(request.location.shard()) == 0) {
             scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
             return;
         }
-        switch (failure) {
-            case AUTHORITY_LOST, NO_BUFFER_SPACE ->
-                scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
-            case CONGESTION -> scheduler.coalescer.endRequest(request, this::retryAfterCongestion);
-            case STALE_CONNECTION, INTERRUPTED -> {
-                request.forEachWaiter(waiter -> waiter.requiresNewConnection = failure == Failure.STALE_CONNECTION);
-                retryWaiters(request, Reason.UNREACHABLE, 0);
-            }
-            case BLOCKED_ADDRESS -> failWaiters(request, Reason.BLOCKED_ADDRESS);
+        FetchResult result = new FetchResult.Missed(getReason(failure.kind()), failure.httpStatus(), failure.detail());
+        switch (failure.kind()) {
+            case WITHDRAWN -> scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            case REFUSED, STALE_CONNECTION, INTERRUPTED ->
+                scheduler.coalescer.endRequest(request, waiter -> retryBystander(waiter, failure.kind(), result));
+            case PATH_FAILED ->
+                scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.retryWaiter(waiter, result));
             case UNREACHABLE -> {
                 scheduler.stragglers.recordUnreachable(request.pod);
-                failWaiters(request, Reason.UNREACHABLE);
+                failWaiters(request, result);
             }
-            case MALFORMED_RESPONSE -> failWaiters(request, Reason.HTTP_ERROR);
-            case TOO_LARGE -> failWaiters(request, Reason.TOO_LARGE);
+            case BLOCKED_ADDRESS, PROTOCOL_ERROR, TOO_LARGE -> failWaiters(request, result);
         }
     }
 
-    /** Congestion is not the pod's failure, so it uses up no retry before the query's deadline. */
-    private void retryAfterCongestion(Waiter waiter) {
+    private static Reason getReason(Failure.Kind kind) {
+        return switch (kind) {
+            case BLOCKED_ADDRESS -> Reason.BLOCKED_ADDRESS;
+            case PROTOCOL_ERROR -> Reason.HTTP_ERROR;
+            case TOO_LARGE -> Reason.TOO_LARGE;
+            default -> Reason.UNREACHABLE;
+        };
+    }
+
+    /** A failure that the request is not known to have caused uses up no retry before the query's deadline. */
+    private void retryBystander(Waiter waiter, Failure.Kind kind, FetchResult finalResult) {
+        waiter.requiresNewConnection = kind == Failure.Kind.STALE_CONNECTION;
+        waiter.interruptionCount += kind == Failure.Kind.INTERRUPTED ? 1 : 0;
         if (scheduler.clock.getMonotonicNanos() - waiter.requester.getDeadlineNanos() < 0) {
             scheduler.counters.addCount(FetchCounter.RETRIES, 1);
             scheduler.outcomes.resubmitWaiter(waiter);
         } else {
-            scheduler.outcomes.retryWaiter(waiter, new FetchResult.Missed(Reason.UNREACHABLE, 0));
+            scheduler.outcomes.retryWaiter(waiter, finalResult);
         }
     }
 
@@ -116,8 +125,7 @@ final class RetryPolicy {
         scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.retryWaiter(waiter, finalResult));
     }
 
-    private void failWaiters(PodRequest request, Reason reason) {
-        FetchResult result = new FetchResult.Missed(reason, 0);
+    private void failWaiters(PodRequest request, FetchResult result) {
         scheduler.counters.addCount(FetchCounter.FAILURES, 1);
         scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.completeWaiter(waiter, result));
     }

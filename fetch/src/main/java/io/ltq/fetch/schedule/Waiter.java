@@ -41,6 +41,9 @@ public final class Waiter {
     boolean keepsFresh;
 
     int retryCount;
+    /** How often its requests were lost with a shared connection. */
+    int interruptionCount;
+
     boolean faultDelayed;
     /** Set once an anonymous response could not stand in for the credential. */
     boolean requiresCredential;

@@ -10,20 +10,44 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BodyBufferTest {
+    private static final int MAX_BYTES = 1_000_000;
+
+    private final ClientResources resources =
+            new ClientResources(new FetchConfig(0, MAX_BYTES, 1, Duration.ZERO, Duration.ZERO, List.of()));
+    private final ByteBuf source = Unpooled.wrappedBuffer(new byte[MAX_BYTES]);
+
     @Test
-    void distinguishesSizeLimitFromExhaustedMemoryBudget() {
-        ClientResources resources =
-                new ClientResources(new FetchConfig(0, 100_000, 1, Duration.ZERO, Duration.ZERO, List.of()));
-        ByteBuf source = Unpooled.wrappedBuffer(new byte[100_000]);
-        BodyBuffer buffer = new BodyBuffer(resources, -1);
+    void distinguishesSizeLimitFromOverdrawnBudget() {
+        BodyBuffer buffer = new BodyBuffer(resources, "user", -1);
         boolean reserved = true;
         while (reserved) {
-            reserved = resources.tryReserveBodyBytes(100_000);
+            reserved = resources.bodyBudget.tryReserveArrived(MAX_BYTES);
         }
 
-        assertThat(buffer.appendBytes(source, 100_000)).isEqualTo(Failure.NO_BUFFER_SPACE);
-        resources.releaseBodyBytes(100_000);
-        assertThat(buffer.appendBytes(source, 100_000)).isNull();
-        assertThat(buffer.appendBytes(source, 1)).isEqualTo(Failure.TOO_LARGE);
+        assertThat(buffer.appendBytes(source, MAX_BYTES).kind()).isEqualTo(Failure.Kind.REFUSED);
+        resources.bodyBudget.releaseBody("user", 0, MAX_BYTES, false);
+        assertThat(buffer.appendBytes(source, MAX_BYTES)).isNull();
+        assertThat(buffer.appendBytes(source, 1).kind()).isEqualTo(Failure.Kind.TOO_LARGE);
+    }
+
+    @Test
+    void blocksOnlyUserWhoFillsBudgetAndExemptsOneBodyAtATime() {
+        boolean reserved = true;
+        while (reserved) {
+            reserved = resources.bodyBudget.tryReserveWindow("user", 0, MAX_BYTES);
+        }
+        BodyBuffer first = new BodyBuffer(resources, "user", MAX_BYTES);
+        BodyBuffer second = new BodyBuffer(resources, "user", MAX_BYTES);
+        first.appendBytes(source, BodyBuffer.INITIAL_WINDOW_BYTES);
+
+        assertThat(first.tryExtendWindow()).isZero();
+        assertThat(new BodyBuffer(resources, "other", MAX_BYTES).tryExtendWindow())
+                .isPositive();
+        assertThat(first.isBlocked()).isTrue();
+        assertThat(first.tryExtendWindowByExemption()).isEqualTo(MAX_BYTES - BodyBuffer.INITIAL_WINDOW_BYTES);
+        assertThat(first.isBlocked()).isFalse();
+        assertThat(second.tryExtendWindowByExemption()).isZero();
+        first.releaseReservation();
+        assertThat(second.tryExtendWindowByExemption()).isPositive();
     }
 }

@@ -100,7 +100,7 @@ final class ModelOwner implements SchedulerHost {
                 case WORKING -> events.addEvent(world.getDelayMillis(document), () -> deliverResponse(document));
                 case UNREACHABLE, TRUNCATING -> {
                     cancelExchange();
-                    exchange.onFailure(Failure.UNREACHABLE);
+                    exchange.onFailure(new Failure(Failure.Kind.UNREACHABLE, "Connection reset"));
                 }
                 case STALLED, TRICKLING -> {}
             }

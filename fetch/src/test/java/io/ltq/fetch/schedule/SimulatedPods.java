@@ -277,7 +277,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             ended = true;
             if (reply.status() == REFUSED) {
                 cancelExchange();
-                exchange.onFailure(Failure.UNREACHABLE);
+                exchange.onFailure(new Failure(Failure.Kind.UNREACHABLE, "Connection reset"));
                 return;
             }
             ResponseHead head = new ResponseHead(reply.status());
