@@ -1,5 +1,6 @@
 package io.ltq.simulator;
 
+import io.ltq.simulator.record.Arrival;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -15,9 +16,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON endpoints on a process's control port: the issuer, the world descriptor, the report and fault injection. */
+/** The JSON endpoints on a process's control port: the issuer, the world descriptor, the records and fault injection. */
 final class ControlHandler implements HttpHandler {
-    private static final int MAX_BODY_BYTES = 16_384;
+    private static final int MAX_BODY_BYTES = 1 << 20;
 
     private final PodContent content;
     private final PodServer server;
@@ -56,6 +57,8 @@ final class ControlHandler implements HttpHandler {
             case "GET /world" -> sendWorldDescriptor(exchange);
             case "GET /report" -> sendJson(exchange, 200, server.createReport(false));
             case "DELETE /report" -> sendJson(exchange, 200, server.createReport(true));
+            case "POST /arrivals" ->
+                sendJson(exchange, 200, server.listArrivals(readJson(exchange, Arrival.Selection.class)));
             case "PUT /health" -> overrideHealth(exchange);
             default -> sendError(exchange, 404, "not_found", "no endpoint " + route);
         }
@@ -84,9 +87,8 @@ final class ControlHandler implements HttpHandler {
     }
 
     private void overrideHealth(HttpExchange exchange) throws IOException {
-        HealthOverride override = Json.MAPPER.readValue(readBody(exchange), HealthOverride.class);
-        if (override == null
-                || override.pod() == null
+        HealthOverride override = readJson(exchange, HealthOverride.class);
+        if (override.pod() == null
                 || override.pod() < 0
                 || override.pod() >= content.getPodCount()) {
             throw new IllegalArgumentException("pod must be in [0, " + content.getPodCount() + "), got " + override);
@@ -98,6 +100,14 @@ final class ControlHandler implements HttpHandler {
     private static void sendTime(HttpExchange exchange) throws IOException {
         exchange.getResponseHeaders().set("Ltq-Time", Long.toString(System.currentTimeMillis()));
         exchange.sendResponseHeaders(204, -1);
+    }
+
+    private static <T> T readJson(HttpExchange exchange, Class<T> type) throws IOException {
+        T value = Json.MAPPER.readValue(readBody(exchange), type);
+        if (value == null) {
+            throw new IllegalArgumentException("the body must be a JSON object, got null");
+        }
+        return value;
     }
 
     private static String readBody(HttpExchange exchange) throws IOException {

@@ -47,6 +47,10 @@ public record OriginLayout(List<String> origins, List<String> controlUrls) {
         return pod % origins.size();
     }
 
+    public int getProcessIndex(int pod) {
+        return getOriginIndex(pod) % controlUrls.size();
+    }
+
     public boolean usesTls() {
         return origins.get(0).startsWith("https:");
     }

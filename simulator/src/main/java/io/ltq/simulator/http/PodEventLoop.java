@@ -1,5 +1,7 @@
 package io.ltq.simulator.http;
 
+import io.ltq.simulator.record.Arrival;
+import java.util.List;
 import io.ltq.simulator.auth.Authenticator;
 import io.ltq.simulator.content.DelayModel;
 import io.ltq.simulator.content.PodContent;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes each request of some origins from arrival to response: records it, holds it for its delay, and answers it at a
  * tick. All requests to a pod reach the same instance, so the pod limit is checked without a lock. The state is confined
- * to the Netty event loop; {@link #createReport} and {@link #stopServing} are called from other threads.
+ * to the Netty event loop; {@link #createReport}, {@link #listArrivals} and {@link #stopServing} are called from other
+ * threads.
  */
 final class PodEventLoop {
     private static final Logger LOGGER = LoggerFactory.getLogger(PodEventLoop.class);
@@ -101,7 +104,8 @@ final class PodEventLoop {
                     recorder.createReport(),
                     TimeUnit.NANOSECONDS.toMillis(cpuNanos - cpuNanosAtReset),
                     stalls.getStallCount(),
-                    stalls.getMaxStallMillis());
+                    stalls.getMaxStallMillis(),
+stalls.listLongStalls());
             if (resetsCounters) {
                 recorder.resetCounters();
                 stalls.resetCounters();
@@ -109,6 +113,11 @@ final class PodEventLoop {
             }
             return report;
         });
+    }
+
+    List<Arrival> listArrivals(Arrival.Selection selection) {
+        long wallClockOffsetMillis = System.currentTimeMillis() - MonotonicClock.getEpochMicros() / 1_000;
+        return callOnEventLoop(() -> recorder.listArrivals(selection, wallClockOffsetMillis));
     }
 
     /** Logs the requests that still wait as unanswered. The event loop must have terminated. */

@@ -1,5 +1,7 @@
 package io.ltq.simulator.http;
 
+import io.ltq.simulator.record.Arrival;
+import java.util.List;
 import io.ltq.simulator.auth.Authenticator;
 import io.ltq.simulator.auth.TokenCache;
 import io.ltq.simulator.content.PodContent;
@@ -79,6 +81,13 @@ public final class PodServer implements AutoCloseable {
             loadMeter = new LoadMeter();
         }
         return report;
+    }
+
+    /** Returns the selected arrivals of the last 20 s; those of each pod are in time order. */
+    public List<Arrival> listArrivals(Arrival.Selection selection) {
+        return loops.values().stream()
+                .flatMap(loop -> loop.listArrivals(selection).stream())
+                .toList();
     }
 
     @Override

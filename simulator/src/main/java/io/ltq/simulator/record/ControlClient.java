@@ -1,5 +1,6 @@
 package io.ltq.simulator.record;
 
+import org.jspecify.annotations.Nullable;
 import io.ltq.api.Json;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.io.IOException;
@@ -24,29 +25,38 @@ public final class ControlClient {
     }
 
     public WorldDescriptor fetchWorldDescriptor() {
-        return sendRequest("GET", controlUrls.get(0), "/world", WorldDescriptor.class);
+        return sendRequest("GET", controlUrls.get(0), "/world", null, WorldDescriptor.class);
     }
 
     /** Returns the merged report of all processes. */
     public SimulatorReport fetchReport() {
         return controlUrls.stream()
-                .map(controlUrl -> sendRequest("GET", controlUrl, "/report", SimulatorReport.class))
+                .map(controlUrl -> sendRequest("GET", controlUrl, "/report", null, SimulatorReport.class))
                 .reduce(SimulatorReport::mergeWith)
                 .orElseThrow();
     }
 
     /** Sets the figures of all processes to zero. The sliding windows and the request log are kept. */
     public void resetRecords() {
-        controlUrls.forEach(controlUrl -> sendRequest("DELETE", controlUrl, "/report", SimulatorReport.class));
+        controlUrls.forEach(controlUrl -> sendRequest("DELETE", controlUrl, "/report", null, SimulatorReport.class));
     }
 
-    private static <T> T sendRequest(String method, String controlUrl, String path, Class<T> responseType) {
+    /** Returns the selected arrivals at one process in the last 20 s; those of each pod are in time order. */
+    public List<Arrival> fetchArrivals(int processIndex, Arrival.Selection selection) {
+        return List.of(sendRequest("POST", controlUrls.get(processIndex), "/arrivals", selection, Arrival[].class));
+    }
+
+    private static <T> T sendRequest(String method, String controlUrl, String path, @Nullable Object requestBody, Class<T> responseType) {
         URI uri = URI.create(controlUrl).resolve(path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             connection.setRequestMethod(method);
             connection.setConnectTimeout(TIMEOUT_MILLIS);
             connection.setReadTimeout(TIMEOUT_MILLIS);
+            if (requestBody != null) {
+                connection.setDoOutput(true);
+                Json.MAPPER.writeValue(connection.getOutputStream(), requestBody);
+            }
             try (InputStream body = connection.getInputStream()) {
                 return Json.MAPPER.readValue(body, responseType);
             }

@@ -14,7 +14,7 @@ public final class LoadMeter {
     private final long startGcMillis = readGcMillis();
 
     /** The figures of one event loop over the same period. */
-    public record LoopReport(SimulatorReport requests, long cpuMillis, long stallCount, long maxStallMillis) {}
+    public record LoopReport(SimulatorReport requests, long cpuMillis, long stallCount, long maxStallMillis, List<Stall> longStalls) {}
 
     public SimulatorReport createReport(List<LoopReport> loops) {
         ProcessLoad load = new ProcessLoad(
@@ -24,7 +24,8 @@ public final class LoadMeter {
                 loops.size(),
                 loops.stream().mapToLong(LoopReport::stallCount).sum(),
                 loops.stream().mapToLong(LoopReport::maxStallMillis).max().orElse(0),
-                readGcMillis() - startGcMillis);
+                readGcMillis() - startGcMillis,
+ loops.stream().flatMap(loop -> loop.longStalls().stream()).toList());
         return loops.stream()
                 .map(LoopReport::requests)
                 .reduce(SimulatorReport.ofProcess(load), SimulatorReport::mergeWith);

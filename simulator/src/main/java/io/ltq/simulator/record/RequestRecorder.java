@@ -1,5 +1,7 @@
 package io.ltq.simulator.record;
 
+import java.util.IdentityHashMap;
+import java.net.InetSocketAddress;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.record.SimulatorReport.Violation;
 import io.ltq.simulator.record.SimulatorReport.WatchedPod;
@@ -22,7 +24,7 @@ public final class RequestRecorder {
     private static final int POD_REQUEST_LIMIT = 10;
     private static final int MAX_STORED_VIOLATION_COUNT = 10;
 
-    private final ArrivalWindow window = new ArrivalWindow();
+    private final ArrivalHistory history = new ArrivalHistory();
     private final StallDetector stalls;
     private final IntSet watchedPods;
     private final Map<Integer, PodCounters> countersByPod = new HashMap<>();
@@ -45,13 +47,15 @@ public final class RequestRecorder {
             return;
         }
         int pod = PodContent.getPod(document);
-        int windowCount = window.addArrival(pod, sender, arrivalMicros);
+        int windowCount = history.addArrival(document, user, sender, arrivalMicros);
         maxWindowCount = Math.max(maxWindowCount, windowCount);
         if (windowCount > POD_REQUEST_LIMIT && ++violationCount <= MAX_STORED_VIOLATION_COUNT) {
+            List<ArrivalHistory.Entry> window =
+                    history.listArrivals(pod, arrivalMicros - ArrivalHistory.WINDOW_MICROS + 1);
             violations.add(new Violation(
                     pod,
-                    window.listArrivalMicros(pod),
-                    window.listSenders(pod),
+                    window.stream().map(ArrivalHistory.Entry::arrivalMicros).toList(),
+                    window.stream().map(entry -> entry.sender().toString()).toList(),
                     stalls.getRecentStallMillis(arrivalMicros)));
         }
         if (watchedPods.contains(pod)) {
@@ -61,6 +65,24 @@ public final class RequestRecorder {
 
     public void recordStatus(int status) {
         countsByStatus[status]++;
+    }
+
+    /** {@code wallClockOffsetMillis} is the wall clock minus the clock of {@link #recordArrival}. */
+    public List<Arrival> listArrivals(Arrival.Selection selection, long wallClockOffsetMillis) {
+        long startMicros = (selection.startEpochMillis() - wallClockOffsetMillis) * 1_000;
+        Map<SocketAddress, String> hostsBySender = new IdentityHashMap<>();
+        List<Arrival> arrivals = new ArrayList<>();
+        for (int pod : selection.pods()) {
+            for (ArrivalHistory.Entry entry : history.listArrivals(pod, startMicros)) {
+                arrivals.add(new Arrival(
+                        entry.arrivalMicros() / 1_000 + wallClockOffsetMillis,
+                        entry.document(),
+                        entry.user(),
+                        hostsBySender.computeIfAbsent(
+                                entry.sender(), sender -> ((InetSocketAddress) sender).getHostString())));
+            }
+        }
+        return arrivals;
     }
 
     public SimulatorReport createReport() {
@@ -83,7 +105,7 @@ public final class RequestRecorder {
                 List.of());
     }
 
-    /** Keeps the window, so that a violation that spans the reset is still detected. */
+    /** Keeps the history, so that a violation that spans the reset is still detected. */
     public void resetCounters() {
         countersByPod.clear();
         violations.clear();

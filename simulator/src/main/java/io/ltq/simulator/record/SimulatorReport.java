@@ -56,6 +56,7 @@ public record SimulatorReport(
      *
      * @param cpuMillis the CPU time of the whole process, including anything else that runs in it
      * @param stallCount the number of times that an event loop's tick ran at least 20 ms late
+     * @param longStalls those of at least 100 ms, of all event loops; null in a report that an earlier version stored
      */
     public record ProcessLoad(
             long elapsedMillis,
@@ -64,7 +65,8 @@ public record SimulatorReport(
             int eventLoopCount,
             long stallCount,
             long maxStallMillis,
-            long gcMillis) {
+            long gcMillis,
+@Nullable List<Stall> longStalls) {
         /** Returns the share of time that the busiest event loop used a CPU; near 1, the simulator is saturated. */
         public double getUtilization() {
             return (double) busiestLoopCpuMillis / (double) Math.max(1, elapsedMillis);

@@ -1,47 +1,56 @@
 package io.ltq.simulator.record;
 
+import java.util.Queue;
+import java.util.PriorityQueue;
+import java.util.List;
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Detects the periods in which an event loop did not run, from the lateness of its ticks. Requests that arrive during
- * a stall are all recorded at its end, which can resemble a burst by the client. Confined to that event loop.
+ * Detects the periods in which a thread did not run, from the lateness of its ticks. Requests that arrive during a
+ * stall of an event loop are all recorded at its end, which can resemble a burst by the client. Confined to that thread.
  */
 public final class StallDetector {
-    private static final long MIN_STALL_MICROS = 20_000;
-    private static final long HISTORY_MICROS = 2_000_000;
+    private static final long MIN_STALL_MILLIS = 20;
+    private static final long HISTORY_MILLIS = 2_000;
 
-    private record Stall(long endMicros, long durationMicros) {}
+    /** With the cap on their number, this keeps a report small enough to be fetched every second. */
+    private static final long MIN_LONG_STALL_MILLIS = 100;
+
+    private static final int MAX_LONG_STALL_COUNT = 200;
 
     private final Deque<Stall> recentStalls = new ArrayDeque<>();
+    private final Queue<Stall> longStalls = new PriorityQueue<>(Comparator.comparingLong(Stall::durationMillis));
     private final long tickMicros;
     private long lastTickMicros;
     private long stallCount;
-    private long maxStallMicros;
+    private long maxStallMillis;
 
+    /** All times are microseconds since the epoch, on a clock that never jumps. */
     public StallDetector(long tickMicros, long nowMicros) {
         this.tickMicros = tickMicros;
         lastTickMicros = nowMicros;
     }
 
     public void recordTick(long nowMicros) {
-        long latenessMicros = getLatenessMicros(nowMicros);
+        long nowMillis = nowMicros / 1_000;
+        long latenessMillis = getLatenessMillis(nowMicros);
         lastTickMicros = nowMicros;
-        maxStallMicros = Math.max(maxStallMicros, latenessMicros);
-        if (latenessMicros >= MIN_STALL_MICROS) {
-            stallCount++;
-            recentStalls.add(new Stall(nowMicros, latenessMicros));
+        maxStallMillis = Math.max(maxStallMillis, latenessMillis);
+        if (latenessMillis >= MIN_STALL_MILLIS) {
+            recordStall(new Stall(nowMillis - latenessMillis, latenessMillis));
         }
-        while (!recentStalls.isEmpty() && nowMicros - recentStalls.getFirst().endMicros() > HISTORY_MICROS) {
+        while (!recentStalls.isEmpty() && nowMillis - recentStalls.getFirst().computeEndEpochMillis() > HISTORY_MILLIS) {
             recentStalls.removeFirst();
         }
     }
 
     /** Includes a stall that no tick has followed yet, because an event loop reads its sockets first. */
     long getRecentStallMillis(long nowMicros) {
-        long longestMicros =
-                recentStalls.stream().mapToLong(Stall::durationMicros).max().orElse(0);
-        return Math.max(longestMicros, getLatenessMicros(nowMicros)) / 1_000;
+        long longestMillis =
+                recentStalls.stream().mapToLong(Stall::durationMillis).max().orElse(0);
+        return Math.max(longestMillis, getLatenessMillis(nowMicros));
     }
 
     public long getStallCount() {
@@ -49,15 +58,32 @@ public final class StallDetector {
     }
 
     public long getMaxStallMillis() {
-        return maxStallMicros / 1_000;
+        return maxStallMillis;
+    }
+
+    /** Returns the 200 longest stalls of at least 100 ms, in no particular order. */
+    public List<Stall> listLongStalls() {
+        return List.copyOf(longStalls);
     }
 
     public void resetCounters() {
         stallCount = 0;
-        maxStallMicros = 0;
+        maxStallMillis = 0;
+        longStalls.clear();
     }
 
-    private long getLatenessMicros(long nowMicros) {
-        return nowMicros - lastTickMicros - tickMicros;
+    private void recordStall(Stall stall) {
+        stallCount++;
+        recentStalls.add(stall);
+        if (stall.durationMillis() >= MIN_LONG_STALL_MILLIS) {
+            longStalls.add(stall);
+        }
+        if (longStalls.size() > MAX_LONG_STALL_COUNT) {
+            longStalls.remove();
+        }
+    }
+
+    private long getLatenessMillis(long nowMicros) {
+        return (nowMicros - lastTickMicros - tickMicros) / 1_000;
     }
 }

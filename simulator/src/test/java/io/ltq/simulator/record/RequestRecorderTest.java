@@ -48,7 +48,7 @@ class RequestRecorderTest {
 
     @Test
     void windowEqualsOneQueuePerPodWhileTheRateGrows() {
-        ArrivalWindow window = new ArrivalWindow();
+        ArrivalHistory history = new ArrivalHistory();
         Map<Integer, Deque<Long>> arrivalsByPod = new HashMap<>();
         SplittableRandom random = new SplittableRandom(1);
         long nowMicros = 0;
@@ -60,8 +60,37 @@ class RequestRecorderTest {
             while (nowMicros - arrivals.getFirst() >= 1_000_000) {
                 arrivals.removeFirst();
             }
-            assertThat(window.addArrival(pod, SENDER, nowMicros)).isEqualTo(arrivals.size());
+            assertThat(history.addArrival(PodContent.createKey(pod, 0), 9, SENDER, nowMicros))
+                    .isEqualTo(arrivals.size());
+            assertThat(history.listArrivals(pod, nowMicros - 999_999).stream()
+                            .map(ArrivalHistory.Entry::arrivalMicros)
+                            .toList())
+                    .isEqualTo(List.copyOf(arrivals));
         }
+    }
+
+    @Test
+    void retainsTwentySecondsOfArrivalsByTheWallClock() {
+        for (int millis = 0; millis < 60_000; millis++) {
+            recorder.recordArrival(PodContent.createKey(millis % 1_000, 7), 9, SENDER, true, millis * 1_000L);
+        }
+
+        assertThat(recorder.listArrivals(new Arrival.Selection(List.of(5), 0), 100))
+                .hasSizeBetween(20, 37)
+                .endsWith(new Arrival(59_105, PodContent.createKey(5, 7), 9, "node.test"));
+        assertThat(recorder.listArrivals(new Arrival.Selection(List.of(5, 2_000), 58_105), 100))
+                .extracting(Arrival::epochMillis)
+                .containsExactly(58_105L, 59_105L);
+    }
+
+    @Test
+    void keepsTheLongestStallAmongManyShorterOnes() {
+        stalls.recordTick(905_000);
+        for (int index = 1; index <= 1_000; index++) {
+            stalls.recordTick(905_000 + index * 150_000L);
+        }
+
+        assertThat(stalls.listLongStalls()).hasSize(200).contains(new Stall(5, 900));
     }
 
     private void recordBurst(int requestCount, long nowMicros) {
