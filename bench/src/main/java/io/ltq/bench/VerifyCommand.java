@@ -2,7 +2,7 @@ package io.ltq.bench;
 
 import io.ltq.api.Json;
 import io.ltq.bench.record.RunRecord;
-import io.ltq.bench.verify.QueryVerifier;
+import io.ltq.bench.verify.Assumptions;
 import io.ltq.bench.verify.RunVerifier;
 import io.ltq.bench.verify.VerificationReport;
 import java.io.IOException;
@@ -45,13 +45,18 @@ public final class VerifyCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "The largest difference between the clocks of two machines (default: as measured by ltq bench, else "
-                            + QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS + ").")
+                            + Assumptions.DEFAULT_CLOCK_SKEW_MILLIS + ").")
     private @Nullable Long clockSkewMillis;
+
+    @Option(
+            names = "--undeclared-origins",
+            description = "The nodes ran without the --uniform-origin lines of the simulator's node.properties.")
+    private boolean hasUndeclaredOrigins;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         VerificationReport report =
-                RunVerifier.verifyRun(RunRecord.openDirectory(directory), clockSkewMillis, requestLogDirectory);
+                RunVerifier.verifyRun(RunRecord.openDirectory(directory), clockSkewMillis, !hasUndeclaredOrigins, requestLogDirectory);
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("verification.json").toFile(), report);

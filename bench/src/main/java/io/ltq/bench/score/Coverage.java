@@ -1,5 +1,6 @@
 package io.ltq.bench.score;
 
+import io.ltq.api.Reason;
 import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
@@ -31,7 +32,7 @@ public record Coverage(int queryCount, long readCount, long readableCount) {
         }
         Long2LongMap fetchedAtByDocument = new Long2LongOpenHashMap();
         for (ManifestEntry entry : manifest.documents()) {
-            if (entry.outcome() == Outcome.READ) {
+            if (entry.outcome() == Outcome.READ && entry.reason() != Reason.ANONYMOUS_COPY) {
                 fetchedAtByDocument.put(
                         world.resolveUrl(entry.url()),
                         Instant.parse(entry.fetchedAt()).toEpochMilli());

@@ -108,7 +108,7 @@ public final class AnswerVerifier {
 
     private void checkLabel(int rowCount) {
         Map<Outcome, Integer> counts = countEntries(ManifestEntry::outcome);
-        Completeness status = counts.containsKey(Outcome.FAILED) || counts.containsKey(Outcome.SKIPPED)
+        Completeness status = manifest.documents().stream().anyMatch(AnswerVerifier::makesAnswerPartial)
                 ? Completeness.PARTIAL
                 : Completeness.COMPLETE;
         collector.requireEqual(Check.LABEL, "manifest.status", manifest.status(), status);
@@ -127,7 +127,13 @@ public final class AnswerVerifier {
         });
         manifest.documents().stream()
                 .filter(entry -> !hasRequiredFields(entry))
-                .forEach(entry -> collector.addViolation(Check.LABEL, "the outcome lacks a field in " + entry));
+                .forEach(entry -> collector.addViolation(Check.LABEL, "the fields do not fit the outcome in " + entry));
+    }
+
+    private static boolean makesAnswerPartial(ManifestEntry entry) {
+        return entry.outcome() == Outcome.FAILED
+                || entry.outcome() == Outcome.SKIPPED
+                || entry.reason() == Reason.ANONYMOUS_COPY;
     }
 
     /** The rows of CONSTRUCT and DESCRIBE are triples, whose number does not show whether LIMIT was reached. */
@@ -140,12 +146,15 @@ public final class AnswerVerifier {
     }
 
     static boolean hasRequiredFields(ManifestEntry entry) {
+        if (entry.reason() != null && entry.reason().getOutcome() != entry.outcome()) {
+            return false;
+        }
         return switch (entry.outcome()) {
             case READ -> entry.sha256() != null && entry.access() != null && entry.fetchedAt() != null;
             case REDIRECTED -> entry.location() != null;
             case DENIED, ABSENT -> entry.httpStatus() != null;
             case NOT_RDF -> entry.contentType() != null;
-            case FAILED, SKIPPED -> entry.reason() != null && entry.reason().getOutcome() == entry.outcome();
+            case FAILED, SKIPPED -> entry.reason() != null;
         };
     }
 

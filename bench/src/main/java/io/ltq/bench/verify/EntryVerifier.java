@@ -34,13 +34,15 @@ final class EntryVerifier implements DocumentSource {
     private final int viewer;
     private final QueryRequest request;
     private final long clockSkewMillis;
+    private final boolean hasUniformOrigins;
     private final TimeRange queryRange;
 
-    EntryVerifier(PodContent content, QueryRecord record, long clockSkewMillis) {
+    EntryVerifier(PodContent content, QueryRecord record, Assumptions assumptions) {
         this.content = content;
         this.viewer = record.submission().viewer();
         this.request = record.submission().request();
-        this.clockSkewMillis = clockSkewMillis;
+        this.clockSkewMillis = assumptions.clockSkewMillis();
+this.hasUniformOrigins = assumptions.hasUniformOrigins();
         this.queryRange = record.toTimeRange().extendBy(clockSkewMillis, clockSkewMillis);
     }
 
@@ -55,13 +57,35 @@ final class EntryVerifier implements DocumentSource {
         manifest.documents().stream().filter(AnswerVerifier::hasRequiredFields).forEach(entry -> {
             if (!isOutcomePossible(entry, manifest.documents().size())) {
                 collector.addViolation(Check.OUTCOME, "the pods gave no cause for " + entry);
-            } else if (entry.outcome() == Outcome.READ && !isFresh(entry)) {
-                collector.addViolation(
-                        Check.FRESHNESS,
-                        entry + " cannot serve a query from " + Instant.ofEpochMilli(queryRange.startEpochMillis())
-                                + " to " + Instant.ofEpochMilli(queryRange.endEpochMillis()));
+            } else if (entry.outcome() == Outcome.READ) {
+                checkFreshness(entry, collector);
+                checkSharing(entry, collector);
             }
         });
+    }
+
+    private void checkFreshness(ManifestEntry entry, ViolationCollector collector) {
+        if (!isFresh(entry)) {
+            collector.addViolation(
+                    Check.FRESHNESS,
+                    entry + " cannot serve a query from " + Instant.ofEpochMilli(queryRange.startEpochMillis()) + " to "
+                            + Instant.ofEpochMilli(queryRange.endEpochMillis()));
+        }
+    }
+
+    /**
+     * Simulated pods send {@code Vary: Authorization}, and {@code WAC-Allow} with public read on every anonymous 200,
+     * which is never {@code private} or {@code no-store}. So it serves a signed-in user exactly if its origin is declared.
+     */
+    private void checkSharing(ManifestEntry entry, ViolationCollector collector) {
+        boolean isCopy = entry.access() == Access.ANONYMOUS && viewer != PodContent.ANONYMOUS && !hasUniformOrigins;
+        if (isCopy != (entry.reason() == Reason.ANONYMOUS_COPY)) {
+            collector.addViolation(
+                    Check.SHARING,
+                    isCopy
+                            ? "an anonymous response served user " + viewer + " without anonymous_copy in " + entry
+                            : "the response may serve user " + viewer + ", but is an anonymous_copy in " + entry);
+        }
     }
 
     @Override
@@ -98,6 +122,15 @@ final class EntryVerifier implements DocumentSource {
         return new TimeRange(fetchedAt, Math.max(fetchedAt, latestMillis)).extendBy(clockSkewMillis, clockSkewMillis);
     }
 
+    /** Returns when the request for the last full transfer of a {@code read} entry's body can have reached its pod. */
+    TimeRange getTransferRange(ManifestEntry entry) {
+        // A transfer ends after the document's delay, and revalidation keeps its body for maxAgeSeconds from then.
+        long maxAgeMillis = request.maxAgeSeconds() == 0
+                ? 0
+                : request.maxAgeSeconds() * 1_000L + content.getDelayMillis(content.resolveUrl(entry.url()));
+        return getArrivalRange(entry).extendBy(maxAgeMillis, 0);
+    }
+
     private boolean isOutcomePossible(ManifestEntry entry, int entryCount) {
         long document = content.resolveUrl(entry.url());
         if (document == PodContent.NO_DOCUMENT) {
@@ -123,7 +156,8 @@ final class EntryVerifier implements DocumentSource {
                 hasFailed(document, queryRange.extendBy(POD_UNAVAILABLE_MILLIS + (long) request.fetchTimeoutMs(), 0));
             case HTTP_ERROR -> hadStatus(document, viewer, status -> status >= 500);
             case CREDENTIAL_REJECTED -> hadStatus(document, viewer, status -> status == 401);
-            case CREDENTIAL_WITHHELD -> hadStatus(document, PodContent.ANONYMOUS, EntryVerifier::isDenial);
+            case CREDENTIAL_WITHHELD ->
+ hadStatus(document, PodContent.ANONYMOUS, status -> isDenial(status) || status == 404);
             case TOO_MANY_REDIRECTS -> getInitialResponse(document).getLocation() != null;
             case PARSE_ERROR -> isUnparsable(entry.url(), document);
             case MAX_DOCUMENTS -> entryCount > request.maxDocuments();

@@ -18,19 +18,16 @@ import org.apache.jena.query.Query;
 
 /** Runs every check that concerns one query on a client's record of it, against simulated pods. Thread-safe. */
 public final class QueryVerifier {
-    public static final long DEFAULT_CLOCK_SKEW_MILLIS = 100;
-
     private final PodContent content;
-    private final long clockSkewMillis;
+    private final Assumptions assumptions;
 
     public QueryVerifier(PodContent content) {
-        this(content, DEFAULT_CLOCK_SKEW_MILLIS);
+        this(content, Assumptions.DEFAULT);
     }
 
-    /** {@code clockSkewMillis} bounds the difference between the clocks of client, engine and pods. */
-    public QueryVerifier(PodContent content, long clockSkewMillis) {
+    public QueryVerifier(PodContent content, Assumptions assumptions) {
         this.content = content;
-        this.clockSkewMillis = clockSkewMillis;
+        this.assumptions = assumptions;
     }
 
     /** Returns the violations in {@code record}. The answer is verified only if the record has its manifest. */
@@ -57,7 +54,7 @@ public final class QueryVerifier {
             QueryRequest request = record.submission().request();
             Query query = AnswerVerifier.parseQuery(request.query());
             checkEcho(request, query, accepted.get(), manifest, collector);
-            EntryVerifier entries = new EntryVerifier(content, record, clockSkewMillis);
+            EntryVerifier entries = new EntryVerifier(content, record, assumptions);
             entries.verifyEntries(manifest, collector);
             AnswerVerifier.verifyAnswer(query, manifest, listFinalEvents(record), entries)
                     .forEach(violation -> collector.addViolation(violation.check(), violation.detail()));

@@ -20,15 +20,36 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class RequestClaims {
     private record Key(long document, int user) {}
 
-    private record Claim(String queryId, TimeRange arrivalRange) {}
+    /** A 304 confirms a claim only together with a full transfer in {@code transferRange}. */
+    private static final class Claim {
+        final String queryId;
+        final TimeRange arrivalRange;
+        final TimeRange transferRange;
+        boolean isRequested;
+        boolean isTransferred;
+
+        Claim(String queryId, TimeRange arrivalRange, TimeRange transferRange) {
+            this.queryId = queryId;
+            this.arrivalRange = arrivalRange;
+            this.transferRange = transferRange;
+        }
+
+        /** Returns whether the claim is confirmed by this request and the earlier ones, in whatever order. */
+        boolean applyRequest(RequestLog.Entry request) {
+            long arrivalMillis = request.arrivalEpochMicros() / 1_000;
+            isRequested |= (request.status() == 200 || request.status() == 304) && arrivalRange.contains(arrivalMillis);
+            isTransferred |= request.status() == 200 && transferRange.contains(arrivalMillis);
+            return isRequested && isTransferred;
+        }
+    }
 
     private final PodContent content;
-    private final long clockSkewMillis;
+    private final Assumptions assumptions;
     private final Map<Key, Queue<Claim>> openClaims = new ConcurrentHashMap<>();
 
-    RequestClaims(PodContent content, long clockSkewMillis) {
+    RequestClaims(PodContent content, Assumptions assumptions) {
         this.content = content;
-        this.clockSkewMillis = clockSkewMillis;
+        this.assumptions = assumptions;
     }
 
     void addClaims(QueryRecord record) {
@@ -36,21 +57,21 @@ final class RequestClaims {
         if (manifest == null) {
             return;
         }
-        EntryVerifier entries = new EntryVerifier(content, record, clockSkewMillis);
+        EntryVerifier entries = new EntryVerifier(content, record, assumptions);
         for (ManifestEntry entry : manifest.documents()) {
             if (entry.outcome() == Outcome.READ && AnswerVerifier.hasRequiredFields(entry)) {
                 Key key = new Key(content.resolveUrl(entry.url()), entries.getRequester(entry));
                 openClaims
                         .computeIfAbsent(key, absent -> new ConcurrentLinkedQueue<>())
-                        .add(new Claim(manifest.id(), entries.getArrivalRange(entry)));
+                        .add(new Claim(manifest.id(), entries.getArrivalRange(entry), entries.getTransferRange(entry)));
             }
         }
     }
 
     void confirmClaims(RequestLog.Entry request) {
         Queue<Claim> claims = openClaims.get(new Key(request.document(), request.user()));
-        if (claims != null && (request.status() == 200 || request.status() == 304)) {
-            claims.removeIf(claim -> claim.arrivalRange().contains(request.arrivalEpochMicros() / 1_000));
+        if (claims != null) {
+            claims.removeIf(claim -> claim.applyRequest(request));
         }
     }
 
@@ -61,10 +82,13 @@ final class RequestClaims {
     }
 
     private Violation describeClaim(Key key, Claim claim) {
+        String url = content.getUrl(key.document());
         return new Violation(
                 Check.FRESHNESS,
-                claim.queryId(),
-                "no pod served " + content.getUrl(key.document()) + " to user " + key.user() + " in "
-                        + claim.arrivalRange());
+                claim.queryId,
+                claim.isRequested
+                        ? url + " was revalidated for user " + key.user() + ", but not transferred in "
+                                + claim.transferRange
+                        : "no pod served " + url + " to user " + key.user() + " in " + claim.arrivalRange);
     }
 }

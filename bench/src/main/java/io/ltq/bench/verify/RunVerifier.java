@@ -19,19 +19,20 @@ public final class RunVerifier {
     private RunVerifier() {}
 
     public static VerificationReport verifyRun(RunRecord run) throws IOException, InterruptedException {
-        return verifyRun(run, null, null);
+        return verifyRun(run, null, true, null);
     }
 
     /** With a {@code requestLogDirectory}, each document read must also match a request that its pod logged. */
     public static VerificationReport verifyRun(
-            RunRecord run, @Nullable Long clockSkewOverrideMillis, @Nullable Path requestLogDirectory)
+            RunRecord run, @Nullable Long clockSkewOverrideMillis, boolean hasUniformOrigins, @Nullable Path requestLogDirectory)
             throws IOException, InterruptedException {
         long clockSkewMillis = Optional.ofNullable(clockSkewOverrideMillis)
                 .or(run::findClockSkewMillis)
-                .orElse(QueryVerifier.DEFAULT_CLOCK_SKEW_MILLIS);
+                .orElse(Assumptions.DEFAULT_CLOCK_SKEW_MILLIS);
+Assumptions assumptions = new Assumptions(clockSkewMillis, hasUniformOrigins);
         World world = run.createWorld();
-        QueryVerifier verifier = new QueryVerifier(world, clockSkewMillis);
-        RequestClaims claims = new RequestClaims(world, clockSkewMillis);
+        QueryVerifier verifier = new QueryVerifier(world, assumptions);
+        RequestClaims claims = new RequestClaims(world, assumptions);
         List<QueryResult> results = run.mapQueries(record -> {
             if (requestLogDirectory != null) {
                 claims.addClaims(record);

@@ -216,7 +216,7 @@ class QueryVerifierTest {
 
     @Test
     void confirmsClaimOnlyByRequestOfSameUserAndTime() {
-        RequestClaims claims = new RequestClaims(WORLD, 0);
+        RequestClaims claims = new RequestClaims(WORLD, new Assumptions(0, true));
         claims.addClaims(RECORD);
         int claimCount = claims.listUnconfirmedClaims().size();
         long profile = WORLD.getProfile(RECORD.submission().viewer());
@@ -227,6 +227,43 @@ class QueryVerifierTest {
         assertThat(claims.listUnconfirmedClaims()).hasSize(claimCount);
         claims.confirmClaims(new RequestLog.Entry(START_EPOCH_MILLIS * 1_000, profile, PodContent.ANONYMOUS, 200));
         assertThat(claims.listUnconfirmedClaims()).hasSize(claimCount - 1);
+    }
+
+    @Test
+    void confirmsRevalidationOnlyWithinMaxAgeOfFullTransfer() {
+        RequestClaims claims = new RequestClaims(WORLD, new Assumptions(0, true));
+        claims.addClaims(RECORD);
+        int claimCount = claims.listUnconfirmedClaims().size();
+        long profile = WORLD.getProfile(RECORD.submission().viewer());
+
+        claims.confirmClaims(new RequestLog.Entry(START_EPOCH_MILLIS * 1_000, profile, PodContent.ANONYMOUS, 304));
+        claims.confirmClaims(
+                new RequestLog.Entry((START_EPOCH_MILLIS - 63_000) * 1_000, profile, PodContent.ANONYMOUS, 200));
+        assertThat(claims.listUnconfirmedClaims()).hasSize(claimCount);
+        claims.confirmClaims(
+                new RequestLog.Entry((START_EPOCH_MILLIS - 60_000) * 1_000, profile, PodContent.ANONYMOUS, 200));
+        assertThat(claims.listUnconfirmedClaims()).hasSize(claimCount - 1);
+    }
+
+    @Test
+    void requiresAnonymousCopyAndPartialLabelOnUndeclaredOrigin() {
+        QueryVerifier verifier = new QueryVerifier(WORLD, Assumptions.DEFAULT.withoutUniformOrigins());
+        QueryRecord unlabelled = ReferenceEngine.recordQuery(WORLD, QueryShape.CELEBRITY);
+        QueryRecord complete = ReferenceEngine.editRecord(unlabelled, record -> {
+            getEntries(record).forEach(entry -> ((ObjectNode) entry).put("reason", "anonymous_copy"));
+            getEnd(record).withObject("/reasons").put("anonymous_copy", getEntries(record).size());
+        });
+        QueryRecord partial = ReferenceEngine.editRecord(complete, record -> {
+            getEnd(record).put("status", "partial");
+            record.withObject("/manifest").put("status", "partial");
+        });
+
+        assertThat(verifier.verifyQuery(unlabelled)).extracting(Violation::check).containsOnly(Check.SHARING);
+        assertThat(verifier.verifyQuery(complete)).extracting(Violation::check).containsOnly(Check.LABEL);
+        assertThat(verifier.verifyQuery(partial)).isEmpty();
+        assertThat(new QueryVerifier(WORLD).verifyQuery(partial))
+                .extracting(Violation::check)
+                .containsOnly(Check.SHARING);
     }
 
     private static List<Violation> verifyEditedRecord(Consumer<ObjectNode> edit) {
