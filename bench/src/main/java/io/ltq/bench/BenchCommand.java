@@ -1,5 +1,6 @@
 package io.ltq.bench;
 
+import io.ltq.api.Reachability;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.load.GeneratorAssignment;
 import io.ltq.bench.load.LoadGenerator;
@@ -78,6 +79,19 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable QueryShape shape;
 
     @Option(
+            names = "--rule",
+            paramLabel = "RULE",
+            description = "The reachability rule: query (default) or demand, which has its own floors and coverage.")
+    private Reachability.Rule rule = Reachability.Rule.QUERY;
+
+    @Option(
+            names = "--traces",
+            paramLabel = "N",
+            defaultValue = "200",
+            description = "Finds out what up to N late queries waited for (default: ${DEFAULT-VALUE}).")
+    private int traceCount;
+
+    @Option(
             names = "--credential",
             paramLabel = "TYPE",
             defaultValue = "BEARER",
@@ -132,7 +146,9 @@ public final class BenchCommand implements Callable<Integer> {
                 sampleSize,
                 Objects.requireNonNullElse(loadSeed, assignment.startEpochMillis()),
                 shape,
-                credentialType);
+                credentialType,
+                rule,
+                traceCount);
         Path directory = Objects.requireNonNullElse(
                 outputDirectory, Path.of("ltq-bench-" + assignment.startEpochMillis() / 1_000));
         spec.commandLine()

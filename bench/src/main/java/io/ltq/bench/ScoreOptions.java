@@ -5,6 +5,8 @@ import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.score.RunScore;
 import io.ltq.bench.score.RunScorer;
 import io.ltq.bench.score.ScoreReport;
+import io.ltq.bench.tail.LateQuery;
+import io.ltq.bench.tail.TailReport;
 import io.ltq.bench.verify.RunVerifier;
 import io.ltq.bench.verify.VerificationReport;
 import java.io.IOException;
@@ -44,7 +46,9 @@ final class ScoreOptions {
         RunRecord run = RunRecord.openDirectory(directory);
         RunScorer scorer = RunScorer.readRun(run, floorSampleSize);
         RunScore score = scorer.computeScore(faultEpochMillis);
-        String report = ScoreReport.formatReport(score);
+        String report = TailReport.formatReport(
+                        scorer.getMeasuredQueries(), LateQuery.readFiles(directory), run.getMeasuredRange())
+                + ScoreReport.formatReport(score);
         Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());
         Files.writeString(directory.resolve("timeline.csv"), scorer.formatTimeline());
         Json.MAPPER

@@ -55,8 +55,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        VerificationReport report =
-                RunVerifier.verifyRun(RunRecord.openDirectory(directory), clockSkewMillis, !hasUndeclaredOrigins, requestLogDirectory);
+        VerificationReport report = RunVerifier.verifyRun(
+                RunRecord.openDirectory(directory), clockSkewMillis, !hasUndeclaredOrigins, requestLogDirectory);
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("verification.json").toFile(), report);

@@ -1,6 +1,5 @@
 package io.ltq.simulator;
 
-import io.ltq.simulator.record.Arrival;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -10,6 +9,7 @@ import io.ltq.simulator.auth.OpenIdProvider.TokenResponse;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.http.PodServer;
+import io.ltq.simulator.record.Arrival;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -88,9 +88,7 @@ final class ControlHandler implements HttpHandler {
 
     private void overrideHealth(HttpExchange exchange) throws IOException {
         HealthOverride override = readJson(exchange, HealthOverride.class);
-        if (override.pod() == null
-                || override.pod() < 0
-                || override.pod() >= content.getPodCount()) {
+        if (override.pod() == null || override.pod() < 0 || override.pod() >= content.getPodCount()) {
             throw new IllegalArgumentException("pod must be in [0, " + content.getPodCount() + "), got " + override);
         }
         server.setPodHealth(override.pod(), override.health());

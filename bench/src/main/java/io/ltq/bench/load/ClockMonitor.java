@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,11 @@ final class ClockMonitor implements AutoCloseable {
             server.getValue().addBoundsTo(offsetsMillis);
         }
         return offsetsMillis.getMax() - offsetsMillis.getMin() + ROUNDING_MILLIS;
+    }
+
+    /** Returns how far the clock of {@code server} is ahead of this process's. */
+    long estimateOffsetMillis(URI server) {
+        return Objects.requireNonNull(offsetsByServer.get(server)).estimateMillis();
     }
 
     @Override

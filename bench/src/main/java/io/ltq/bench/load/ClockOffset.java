@@ -29,6 +29,13 @@ final class ClockOffset {
         return !window.isEmpty();
     }
 
+    /** Returns the midpoint of the current bounds, or 0 before the first exchange. */
+    synchronized long estimateMillis() {
+        LongSummaryStatistics bounds = new LongSummaryStatistics();
+        addWindowBoundsTo(bounds);
+        return Math.round(bounds.getAverage());
+    }
+
     /** Extends the range of {@code offsetsMillis} to include every offset that the server may have had. */
     synchronized void addBoundsTo(LongSummaryStatistics offsetsMillis) {
         offsetsMillis.combine(earlierBounds);

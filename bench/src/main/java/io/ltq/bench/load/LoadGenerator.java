@@ -2,6 +2,7 @@ package io.ltq.bench.load;
 
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.Counter;
 import io.ltq.bench.record.GeneratorRecord;
@@ -9,6 +10,8 @@ import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.QueryRecorder;
 import io.ltq.bench.record.RecordWriter;
 import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.tail.LateQuery;
+import io.ltq.bench.tail.LateQueryTracer;
 import io.ltq.simulator.auth.TokenIssuer;
 import io.ltq.simulator.record.ControlClient;
 import io.ltq.simulator.world.Workload;
@@ -81,8 +84,15 @@ public final class LoadGenerator {
         world.getLayout().controlUrls().forEach(url -> serverUrls.add(URI.create(url)));
         try (RecordWriter writer = new RecordWriter(outputDirectory, assignment.index());
                 CounterMonitor monitor = new CounterMonitor(probes);
-                ClockMonitor clocks = new ClockMonitor(serverUrls)) {
-            runQueries(writer);
+                ClockMonitor clocks = new ClockMonitor(serverUrls);
+                PauseMonitor pauses = new PauseMonitor()) {
+            LateQueryTracer tracer = new LateQueryTracer(
+                    world,
+                    measuredRange,
+                    (double) plan.traceCount() / assignment.count(),
+                    clocks::estimateOffsetMillis);
+            runQueries(writer, tracer);
+            LateQuery.writeFile(outputDirectory, assignment.index(), tracer.getLateQueries());
             writer.writeGeneratorRecord(new GeneratorRecord(
                     world.getDescriptor(),
                     measuredRange,
@@ -92,11 +102,13 @@ public final class LoadGenerator {
                     assignment.count(),
                     monitor.finishSampling(),
                     isFirst ? simulator.fetchReport() : null,
-                    clocks.measureSkewMillis()));
+                    clocks.measureSkewMillis(),
+                    plan.rule(),
+                    pauses.listLongStalls()));
         }
     }
 
-    private void runQueries(RecordWriter writer) throws InterruptedException {
+    private void runQueries(RecordWriter writer, LateQueryTracer tracer) throws InterruptedException {
         Workload workload = new Workload(world);
         SplittableRandom random = new SplittableRandom(plan.seed() * assignment.count() + assignment.index());
         double meanGapMillis = 1_000.0 * assignment.count() / plan.rate();
@@ -118,7 +130,7 @@ public final class LoadGenerator {
                         random.nextDouble() < plan.getSampleProbability() && measuredRange.contains(epochMillis);
                 TimeUnit.MILLISECONDS.sleep(epochMillis - PREPARATION_MILLIS - System.currentTimeMillis());
                 queries.add(CompletableFuture.runAsync(
-                        () -> writer.writeQueryRecord(runQuery(query, epochMillis, isSampled)), threads));
+                        () -> runQuery(query, epochMillis, isSampled, writer, tracer), threads));
             }
             threads.shutdown();
             threads.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -128,9 +140,11 @@ public final class LoadGenerator {
         queries.forEach(CompletableFuture::join);
     }
 
-    private QueryRecord runQuery(WorkloadQuery query, long epochMillis, boolean isSampled) {
+    private void runQuery(
+            WorkloadQuery query, long epochMillis, boolean isSampled, RecordWriter writer, LateQueryTracer tracer) {
         Session session = sessions.computeIfAbsent(query.viewer(), this::createSession);
         QueryRequest request = QueryRequest.newBuilder(query.sparql())
+                .setReachability(plan.rule() == Reachability.Rule.QUERY ? null : Reachability.ofRule(plan.rule()))
                 .setPodCredential(session.podCredential())
                 .build();
         try {
@@ -138,11 +152,14 @@ public final class LoadGenerator {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
-        return QueryRecorder.recordQuery(
-                client.withTokenSupplier(session::token),
+        LtqClient userClient = client.withTokenSupplier(session::token);
+        QueryRecord record = QueryRecorder.recordQuery(
+                userClient,
                 new QueryRecord.Submission(query.viewer(), query.shape(), epochMillis, request),
                 isSampled,
                 event -> {});
+        writer.writeQueryRecord(record);
+        tracer.traceIfLate(record, userClient);
     }
 
     private Session createSession(int viewer) {

@@ -1,5 +1,6 @@
 package io.ltq.bench.load;
 
+import io.ltq.api.Reachability;
 import io.ltq.api.WireNamed;
 import io.ltq.bench.record.TimeRange;
 import io.ltq.simulator.world.QueryShape;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param rate the mean number of arrivals per second
  * @param sampleSize the expected number of measured queries whose rows and manifest are recorded
  * @param shape the only query to send; null for the reference mix
+ * @param rule {@code query}, which is left to the engine's default, or {@code demand}
+ * @param traceCount the most late queries that are traced
  */
 public record LoadPlan(
         double rate,
@@ -20,7 +23,9 @@ public record LoadPlan(
         int sampleSize,
         long seed,
         @Nullable QueryShape shape,
-        CredentialType credentialType) {
+        CredentialType credentialType,
+        Reachability.Rule rule,
+        int traceCount) {
 
     /** The credential that the engine presents to pods. */
     public enum CredentialType implements WireNamed {
@@ -37,8 +42,12 @@ public record LoadPlan(
             throw new IllegalArgumentException("warmup must be at least 0 s and duration at least 1 s, got "
                     + warmup.toSeconds() + " s and " + duration.toSeconds() + " s");
         }
-        if (sampleSize < 0) {
-            throw new IllegalArgumentException("sampleSize must not be negative, got " + sampleSize);
+        if (sampleSize < 0 || traceCount < 0) {
+            throw new IllegalArgumentException(
+                    "sampleSize and traceCount must not be negative, got " + sampleSize + " and " + traceCount);
+        }
+        if (rule != Reachability.Rule.QUERY && rule != Reachability.Rule.DEMAND) {
+            throw new IllegalArgumentException("rule must be query or demand, got " + rule.getWireName());
         }
     }
 

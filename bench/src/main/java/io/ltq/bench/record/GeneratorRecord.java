@@ -1,6 +1,8 @@
 package io.ltq.bench.record;
 
+import io.ltq.api.Reachability;
 import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.record.Stall;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param counters one series per process
  * @param podReport what the pods received during the whole run; only the first generator fetches it
  * @param clockSkewMillis bounds the difference between the clocks of this generator, the nodes and the simulators
+ * @param rule null in a record that an earlier version wrote, as are {@code stalls}
  */
 public record GeneratorRecord(
         WorldDescriptor world,
@@ -24,4 +27,6 @@ public record GeneratorRecord(
         int generatorCount,
         Map<Counter, List<CounterSeries>> counters,
         @Nullable SimulatorReport podReport,
-        @Nullable Long clockSkewMillis) {}
+        @Nullable Long clockSkewMillis,
+        Reachability.@Nullable Rule rule,
+        @Nullable List<Stall> stalls) {}

@@ -2,6 +2,7 @@ package io.ltq.bench.record;
 
 import io.ltq.api.Json;
 import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.record.Stall;
 import io.ltq.simulator.world.World;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,11 +73,16 @@ public final class RunRecord {
                     + " generators, found the indexes " + indexes + " and " + queryFileCount + " query files");
         }
         if (generators.stream()
-                        .map(record -> List.of(record.world(), record.measuredRange(), record.offeredRate()))
+                        .map(record -> List.of(
+                                record.world(),
+                                record.measuredRange(),
+                                record.offeredRate(),
+                                String.valueOf(record.rule())))
                         .distinct()
                         .count()
                 > 1) {
-            throw new IllegalArgumentException("the generators differ in their world, start time, duration or rate");
+            throw new IllegalArgumentException(
+                    "the generators differ in their world, start time, duration, rate or rule");
         }
     }
 
@@ -105,6 +113,24 @@ public final class RunRecord {
 
     public SimulatorReport getPodReport() {
         return Objects.requireNonNull(getFirstGenerator().podReport(), "generator 0 has no podReport");
+    }
+
+    /** Returns the long stalls of each generator and simulator, by a name such as {@code generator 2}. */
+    public Map<String, List<Stall>> getStallsByProcess() {
+        Map<String, List<Stall>> stalls = new LinkedHashMap<>();
+        for (GeneratorRecord generator : generators) {
+            stalls.put(
+                    "generator " + generator.generatorIndex(),
+                    Objects.requireNonNullElse(generator.stalls(), List.of()));
+        }
+        List<String> controlUrls = getFirstGenerator().world().layout().controlUrls();
+        List<SimulatorReport.ProcessLoad> simulators = getPodReport().processes();
+        for (int index = 0; index < simulators.size(); index++) {
+            stalls.put(
+                    "simulator " + controlUrls.get(index),
+                    Objects.requireNonNullElse(simulators.get(index).longStalls(), List.of()));
+        }
+        return stalls;
     }
 
     /** Returns the increase of {@code counter} within {@code range}, for each process that has it. */
@@ -161,7 +187,8 @@ public final class RunRecord {
         }
     }
 
-    private static List<Path> findFiles(Path directory, String suffix) throws IOException {
+    /** Returns the files at any depth under {@code directory} whose names end with {@code suffix}. */
+    public static List<Path> findFiles(Path directory, String suffix) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(path -> path.toString().endsWith(suffix))
                     .sorted()

@@ -1,9 +1,9 @@
 package io.ltq.bench.score;
 
-import io.ltq.api.Reason;
 import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
+import io.ltq.api.Reason;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.TimeRange;
 import io.ltq.simulator.content.PodContent;
@@ -38,15 +38,31 @@ public record Coverage(int queryCount, long readCount, long readableCount) {
                         Instant.parse(entry.fetchedAt()).toEpochMilli());
             }
         }
-        LongList readable = listReadableDocuments(world, record, fetchedAtByDocument);
+        QueryLinks links = new QueryLinks(world, record.submission());
+        if (links.hasThreshold()) {
+            links = applyThreshold(world, links, record, fetchedAtByDocument);
+        }
+        LongList readable = listReadableDocuments(world, links, record, fetchedAtByDocument);
         return new Coverage(
                 1,
                 readable.longStream().filter(fetchedAtByDocument::containsKey).count(),
                 readable.size());
     }
 
-    private static LongList listReadableDocuments(World world, QueryRecord record, Long2LongMap fetchedAtByDocument) {
-        QueryLinks links = new QueryLinks(world, record.submission());
+    /** Every post that was read or readable counts toward the threshold, so an unread leader stays a loss. */
+    private static QueryLinks applyThreshold(
+            World world, QueryLinks links, QueryRecord record, Long2LongMap fetchedAtByDocument) {
+        long startEpochMillis = record.submission().scheduledEpochMillis();
+        LongSet documents = new LongOpenHashSet(listReadableDocuments(world, links, record, fetchedAtByDocument));
+        documents.addAll(fetchedAtByDocument.keySet());
+        return links.applyThreshold(documents
+                .longStream()
+                .filter(document ->
+                        links.isMatchingPost(document, fetchedAtByDocument.getOrDefault(document, startEpochMillis))));
+    }
+
+    private static LongList listReadableDocuments(
+            World world, QueryLinks links, QueryRecord record, Long2LongMap fetchedAtByDocument) {
         TimeRange range = record.toTimeRange();
         int viewer = record.submission().viewer();
         LongList readable = new LongArrayList();

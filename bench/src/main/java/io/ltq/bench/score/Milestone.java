@@ -7,18 +7,25 @@ import java.util.OptionalInt;
 
 /** A moment in a query's stream whose time is compared with its floor. */
 public enum Milestone implements WireNamed {
-    FIRST_RESULT("first row or preview"),
-    HALF_OF_ROWS("50% of streamable rows"),
-    NINETY_PERCENT_OF_ROWS("90% of streamable rows"),
-    END("end");
+    FIRST_RESULT("first row or preview", 1.5),
+    HALF_OF_ROWS("50% of streamable rows", Double.POSITIVE_INFINITY),
+    NINETY_PERCENT_OF_ROWS("90% of streamable rows", 1.5),
+    END("end", 2);
 
     private final String description;
+    private final double maxRatio;
 
-    Milestone(String description) {
+    Milestone(String description, double maxRatio) {
         this.description = description;
+        this.maxRatio = maxRatio;
     }
 
-    String getDescription() {
+    /** Returns the bound on the 99th percentile of the ratio to the floor; infinite if there is none. */
+    public double getMaxRatio() {
+        return maxRatio;
+    }
+
+    public String getDescription() {
         return description;
     }
 

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis how long after its scheduled arrival the generator sent the query
  * @param details null unless the query was accepted
  * @param timings empty unless the query ended and its floor was computed
+ * @param urlCount the number of manifest entries, speculative ones included
  */
-record QueryScore(
+public record QueryScore(
         TimeRange range,
         Disposition disposition,
         boolean isResumed,
@@ -36,22 +37,26 @@ record QueryScore(
         Map<Reason, Integer> reasons,
         Coverage coverage,
         @Nullable Details details,
-        Map<Milestone, Timing> timings) {
+        Map<Milestone, Timing> timings,
+        int urlCount) {
 
     /** What identifies an accepted query. {@code server} received it, and may have passed it to another node. */
-    record Details(String id, String server, @Nullable QueryShape shape, int acceptedMillis, int rowCount) {}
+    public record Details(
+            String id, String server, @Nullable QueryShape shape, int acceptedMillis, int rowCount) {}
 
-    record Timing(int observedMillis, int floorMillis) {
-        double getRatio() {
+    /** When a milestone was reached, and its floor. */
+    public record Timing(int observedMillis, int floorMillis) {
+        public double computeRatio() {
             return (double) observedMillis / Math.max(1, floorMillis);
+        }
+
+        public boolean isLateFor(Milestone milestone) {
+            return computeRatio() > milestone.getMaxRatio();
         }
     }
 
     static QueryScore scoreQuery(World world, QueryRecord record, boolean computesFloor) {
         Optional<QueryEvent.End> end = record.findEvent(QueryEvent.End.class);
-        // A query through the hub ends at its budget, so it has no critical path.
-        boolean hasFloor =
-                computesFloor && end.isPresent() && record.submission().shape() != QueryShape.HUB;
         int refusalMillis = record.attempts().stream()
                 .mapToInt(QueryRecord.Attempt::endMillis)
                 .max()
@@ -70,7 +75,19 @@ record QueryScore(
                 record.findEvent(QueryEvent.Accepted.class)
                         .map(accepted -> describeQuery(record, accepted))
                         .orElse(null),
-                hasFloor ? compareWithFloor(record, FloorModel.computeFloor(world, record.submission())) : Map.of());
+                computesFloor ? computeTimings(world, record) : Map.of(),
+                end.map(event -> event.counts().values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum())
+                        .orElse(0));
+    }
+
+    /** Returns nothing for a query without an end, or through the hub: that one ends at its budget. */
+    public static Map<Milestone, Timing> computeTimings(World world, QueryRecord record) {
+        return record.findEvent(QueryEvent.End.class).isEmpty()
+                        || record.submission().shape() == QueryShape.HUB
+                ? Map.of()
+                : compareWithFloor(record, FloorModel.computeFloor(world, record.submission()));
     }
 
     boolean hasEnded() {
@@ -134,7 +151,8 @@ record QueryScore(
         int endMillis = (int) record.toTimeRange().toMillis();
         OptionalInt previewMillis = record.findMillis(event ->
                 event instanceof QueryEvent.Preview preview && !preview.rows().isEmpty());
-        boolean streamsRows = record.submission().shape() != QueryShape.TOP_20;
+        QueryShape shape = record.submission().shape();
+        boolean streamsRows = shape == null || !shape.hasLimit();
         Map<Milestone, Integer> observedMillis = Milestone.computeMillis(
                 IntStream.concat(previewMillis.stream(), Arrays.stream(rowMillis))
                         .min(),

@@ -1,8 +1,10 @@
 package io.ltq.bench.score;
 
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.api.WireNamed;
 import io.ltq.simulator.world.WorldSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +18,11 @@ public record RunScore(
         Map<Milestone, Latency> latencies,
         Cpu cpu,
         Pods pods,
+        List<Pause> pauses,
         @Nullable Fault fault) {
+
+    /** A pause of this length takes a median query's first result from its floor to its bound. */
+    private static final int MAX_PAUSE_MILLIS = 250;
 
     /** What became of a query. */
     public enum Disposition implements WireNamed {
@@ -32,10 +38,12 @@ public record RunScore(
     /** What was offered and answered; {@code achievedRate} counts the queries per second that ended. */
     public record Load(
             long loadSeed,
+            Reachability.Rule rule,
             double durationSeconds,
             double offeredRate,
             double achievedRate,
             Map<Disposition, Long> queryCounts,
+            double urlsPerQuery,
             double documentsPerQuery,
             Map<Reason, Double> reasonsPerQuery,
             Distribution busyReplyMillis,
@@ -72,6 +80,13 @@ public record RunScore(
             int maxRequestsPerSecond,
             long excessRequestCount) {}
 
+    /**
+     * A stall of at least 100 ms of a generator or a simulator, while measured queries were open.
+     *
+     * @param startMillis counted from the start of the measured range
+     */
+    public record Pause(String process, long startMillis, long durationMillis) {}
+
     /** The queries that were running at a fault, which {@code latencies} then leaves out. */
     public record Fault(long epochMillis, long runningCount, long resumedCount, Distribution addedMillis) {}
 
@@ -82,29 +97,42 @@ public record RunScore(
         }
     }
 
+    /** Returns the conditions on the engine, followed by those on the generators and simulators. */
     public List<Bound> getBounds() {
-        return List.of(
+        List<Bound> bounds = new ArrayList<>(List.of(
                 new Bound("busy replies, %", 100 * load.getShare(Disposition.BUSY), false, 0.1),
                 new Bound(
                         "rejected or unfinished, %",
                         100 * (load.getShare(Disposition.REJECTED) + load.getShare(Disposition.UNFINISHED)), false, 0),
                 new Bound("coverage, %", 100 * coverage.getShare(), true, 99.9),
-                new Bound(
-                        "first result / floor, p99",
-                        getRatio(Milestone.FIRST_RESULT).p99(),
-                        false,
-                        1.5),
-                new Bound(
-                        "90% of rows / floor, p99",
-                        getRatio(Milestone.NINETY_PERCENT_OF_ROWS).p99(), false, 1.5),
+                createTailBound("first result", Milestone.FIRST_RESULT),
+                createTailBound("90% of rows", Milestone.NINETY_PERCENT_OF_ROWS),
                 new Bound("end / floor, p50", getRatio(Milestone.END).p50(), false, 1.25),
-                new Bound("end / floor, p99", getRatio(Milestone.END).p99(), false, 2),
-                new Bound("requests to one pod in 1 s", pods.maxRequestsPerSecond(), false, 10),
-                new Bound("simulator utilization, %", 100 * cpu.simulatorUtilization(), false, 90));
+                createTailBound("end", Milestone.END),
+                new Bound("requests to one pod in 1 s", pods.maxRequestsPerSecond(), false, 10)));
+        bounds.addAll(listHarnessBounds());
+        return bounds;
     }
 
     public boolean isWithinBounds() {
         return getBounds().stream().allMatch(Bound::isMet);
+    }
+
+    /** Returns whether a generator or simulator was too slow for the run to say anything about the engine. */
+    public boolean isVoid() {
+        return !listHarnessBounds().stream().allMatch(Bound::isMet);
+    }
+
+    private Bound createTailBound(String name, Milestone milestone) {
+        return new Bound(name + " / floor, p99", getRatio(milestone).p99(), false, milestone.getMaxRatio());
+    }
+
+    private List<Bound> listHarnessBounds() {
+        long longestPauseMillis =
+                pauses.stream().mapToLong(Pause::durationMillis).max().orElse(0);
+        return List.of(
+                new Bound("simulator utilization, %", 100 * cpu.simulatorUtilization(), false, 90),
+                new Bound("longest harness pause, ms", (double) longestPauseMillis, false, MAX_PAUSE_MILLIS));
     }
 
     public Distribution getRatio(Milestone milestone) {

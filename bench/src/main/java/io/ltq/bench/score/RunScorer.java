@@ -1,5 +1,6 @@
 package io.ltq.bench.score;
 
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.Counter;
 import io.ltq.bench.record.RunRecord;
@@ -10,6 +11,7 @@ import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +68,13 @@ public final class RunScorer {
                 summarizeLatencies(undisturbed),
                 summarizeCpu(documentCount),
                 summarizePods(documentCount, load.documentsPerQuery()),
+                listPauses(),
                 faultEpochMillis == null ? null : summarizeFault(faultEpochMillis));
+    }
+
+    /** Returns the queries that arrived in the measured range. */
+    public List<QueryScore> getMeasuredQueries() {
+        return measuredQueries;
     }
 
     /** Returns one CSV line per second of the run. */
@@ -87,6 +95,7 @@ public final class RunScorer {
                 .forEach((reason, count) -> reasons.merge(reason, (double) count / ended.size(), Double::sum)));
         return new RunScore.Load(
                 run.getFirstGenerator().loadSeed(),
+                Objects.requireNonNullElse(run.getFirstGenerator().rule(), Reachability.Rule.QUERY),
                 seconds,
                 run.getFirstGenerator().offeredRate(),
                 ended.size() / seconds,
@@ -95,6 +104,7 @@ public final class RunScorer {
                                 QueryScore::disposition,
                                 () -> new EnumMap<>(Disposition.class),
                                 Collectors.counting())),
+                ended.stream().mapToInt(QueryScore::urlCount).average().orElse(Double.NaN),
                 ended.stream()
                         .mapToDouble(QueryScore::getDocumentCount)
                         .average()
@@ -118,7 +128,7 @@ public final class RunScorer {
         return new RunScore.Latency(
                 Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::observedMillis)),
                 Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::floorMillis)),
-                Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::getRatio)));
+                Distribution.of(selectTimings(queries, milestone).mapToDouble(Timing::computeRatio)));
     }
 
     private static Stream<Timing> selectTimings(List<QueryScore> queries, Milestone milestone) {
@@ -152,6 +162,23 @@ public final class RunScorer {
                 1 - run.computeTotal(Counter.POD_DOCUMENT_RESPONSES, range) / documentCount,
                 report.maxWindowCount(),
                 report.violationCount());
+    }
+
+    /** Returns the longest first. */
+    private List<RunScore.Pause> listPauses() {
+        long lastEndEpochMillis = measuredQueries.stream()
+                .mapToLong(query -> query.range().endEpochMillis())
+                .reduce(range.endEpochMillis(), Math::max);
+        return run.getStallsByProcess().entrySet().stream()
+                .flatMap(process -> process.getValue().stream()
+                        .filter(stall -> stall.computeEndEpochMillis() > range.startEpochMillis()
+                                && stall.startEpochMillis() < lastEndEpochMillis)
+                        .map(stall -> new RunScore.Pause(
+                                process.getKey(),
+                                stall.startEpochMillis() - range.startEpochMillis(),
+                                stall.durationMillis())))
+                .sorted(Comparator.comparingLong(RunScore.Pause::durationMillis).reversed())
+                .toList();
     }
 
     /** Without the fault, a query is expected to end at its floor times the median ratio of those that ended before. */

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 
 /** Formats a score for a terminal. */
 public final class ScoreReport {
+    private static final int MAX_LISTED_PAUSE_COUNT = 5;
+
     private ScoreReport() {}
 
     public static String formatReport(RunScore score) {
@@ -24,9 +26,10 @@ public final class ScoreReport {
                         bound.isMinimum() ? ">=" : "<=",
                         bound.limit());
             }
+            String verdict = score.isWithinBounds() ? "WITHIN BOUNDS" : "OUTSIDE BOUNDS";
             return text.format(
-                            "%s BOUNDS at %.1f queries/s",
-                            score.isWithinBounds() ? "WITHIN" : "OUTSIDE",
+                            "%s at %.1f queries/s",
+                            score.isVoid() ? "VOID: a generator or simulator was too slow" : verdict,
                             score.load().achievedRate())
                     .toString();
         }
@@ -43,11 +46,13 @@ public final class ScoreReport {
                         ? ""
                         : ", reduced to " + score.world().followLimit() + " follows");
         text.format(
-                "Load       %.1f/s offered for %.0f s (load seed %d); generator lag p99 %.0f ms%n",
+                "Load       %.1f/s offered for %.0f s under the rule %s (load seed %d); generator lag p99 %.0f ms, max %.0f ms%n",
                 load.offeredRate(),
                 load.durationSeconds(),
+                load.rule().getWireName(),
                 load.loadSeed(),
-                load.generatorLagMillis().p99());
+                load.generatorLagMillis().p99(),
+                load.generatorLagMillis().max());
         text.format("Queries    %s%n", formatCounts(load.queryCounts(), "%,d"));
         if (load.busyReplyMillis().count() > 0) {
             text.format(
@@ -55,8 +60,8 @@ public final class ScoreReport {
                     load.busyReplyMillis().p50(), load.busyReplyMillis().p99());
         }
         text.format(
-                "Documents  %,.0f read per query; not read: %s%n",
-                load.documentsPerQuery(), formatCounts(load.reasonsPerQuery(), "%.1f"));
+                "Documents  %,.0f read per query, of %,.0f URLs; not read: %s%n",
+                load.documentsPerQuery(), load.urlsPerQuery(), formatCounts(load.reasonsPerQuery(), "%.1f"));
         text.format(
                 "Coverage   %,d of %,d readable documents in %,d manifests%n",
                 score.coverage().readCount(),
@@ -82,6 +87,11 @@ public final class ScoreReport {
                 pods.requestsByProtocol());
         text.format(
                 "Harness    simulator %.2f cores, generator %.2f cores%n", cpu.simulatorCores(), cpu.generatorCores());
+        score.pauses().stream()
+                .limit(MAX_LISTED_PAUSE_COUNT)
+                .forEach(pause -> text.format(
+                        "Pause      %,d ms from second %.1f: %s%n",
+                        pause.durationMillis(), (double) pause.startMillis() / 1_000, pause.process()));
         RunScore.Fault fault = score.fault();
         if (fault != null) {
             text.format(

@@ -51,6 +51,6 @@ final class SlowQueryReport {
     }
 
     private static double getRatio(QueryScore query, Milestone milestone) {
-        return requireNonNull(query.timings().get(milestone)).getRatio();
+        return requireNonNull(query.timings().get(milestone)).computeRatio();
     }
 }

@@ -5,6 +5,7 @@ import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.Reason;
 import io.ltq.bench.oracle.DocumentGraphs;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.TimeRange;
@@ -42,7 +43,7 @@ final class EntryVerifier implements DocumentSource {
         this.viewer = record.submission().viewer();
         this.request = record.submission().request();
         this.clockSkewMillis = assumptions.clockSkewMillis();
-this.hasUniformOrigins = assumptions.hasUniformOrigins();
+        this.hasUniformOrigins = assumptions.hasUniformOrigins();
         this.queryRange = record.toTimeRange().extendBy(clockSkewMillis, clockSkewMillis);
     }
 
@@ -157,7 +158,7 @@ this.hasUniformOrigins = assumptions.hasUniformOrigins();
             case HTTP_ERROR -> hadStatus(document, viewer, status -> status >= 500);
             case CREDENTIAL_REJECTED -> hadStatus(document, viewer, status -> status == 401);
             case CREDENTIAL_WITHHELD ->
- hadStatus(document, PodContent.ANONYMOUS, status -> isDenial(status) || status == 404);
+                hadStatus(document, PodContent.ANONYMOUS, status -> isDenial(status) || status == 404);
             case TOO_MANY_REDIRECTS -> getInitialResponse(document).getLocation() != null;
             case PARSE_ERROR -> isUnparsable(entry.url(), document);
             case MAX_DOCUMENTS -> entryCount > request.maxDocuments();

@@ -24,12 +24,15 @@ public final class RunVerifier {
 
     /** With a {@code requestLogDirectory}, each document read must also match a request that its pod logged. */
     public static VerificationReport verifyRun(
-            RunRecord run, @Nullable Long clockSkewOverrideMillis, boolean hasUniformOrigins, @Nullable Path requestLogDirectory)
+            RunRecord run,
+            @Nullable Long clockSkewOverrideMillis,
+            boolean hasUniformOrigins,
+            @Nullable Path requestLogDirectory)
             throws IOException, InterruptedException {
         long clockSkewMillis = Optional.ofNullable(clockSkewOverrideMillis)
                 .or(run::findClockSkewMillis)
                 .orElse(Assumptions.DEFAULT_CLOCK_SKEW_MILLIS);
-Assumptions assumptions = new Assumptions(clockSkewMillis, hasUniformOrigins);
+        Assumptions assumptions = new Assumptions(clockSkewMillis, hasUniformOrigins);
         World world = run.createWorld();
         QueryVerifier verifier = new QueryVerifier(world, assumptions);
         RequestClaims claims = new RequestClaims(world, assumptions);

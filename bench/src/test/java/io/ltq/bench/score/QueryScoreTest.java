@@ -61,7 +61,7 @@ class QueryScoreTest {
 
     @Test
     void delaysEleventhRequestToPodByOneWindow() {
-        FloorModel model = new FloorModel(HEALTHY_WORLD, HOMEPAGE.submission());
+        FloorModel model = new FloorModel(HEALTHY_WORLD, HOMEPAGE.submission(), true);
         for (int millis = 0; millis < 10; millis++) {
             assertThat(model.reserveSendMillis(7, millis)).isEqualTo(millis);
         }
@@ -113,7 +113,8 @@ class QueryScoreTest {
     }
 
     private static int computeLongestChainMillis(QueryLinks links, long document) {
-        boolean hasLinks = HEALTHY_WORLD.getStatus(document, links.submission().viewer(), START_EPOCH_MILLIS) < 400;
+        boolean hasLinks =
+                HEALTHY_WORLD.getStatus(document, HOMEPAGE.submission().viewer(), START_EPOCH_MILLIS) < 400;
         return HEALTHY_WORLD.getDelayMillis(document)
                 + (hasLinks
                         ? links.listLinks(document, START_EPOCH_MILLIS)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.Reachability;
 import io.ltq.bench.ReferenceEngine;
 import io.ltq.bench.record.Counter;
 import io.ltq.bench.record.CounterSeries;
@@ -16,7 +17,10 @@ import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.RecordWriter;
 import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.tail.LateQuery;
+import io.ltq.bench.tail.TailReport;
 import io.ltq.simulator.record.SimulatorReport;
+import io.ltq.simulator.record.Stall;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
@@ -41,6 +45,16 @@ class RunScorerTest {
             null,
             null);
 
+    private static final SimulatorReport.ProcessLoad SIMULATOR_LOAD = new SimulatorReport.ProcessLoad(
+            10_000,
+            0,
+            0,
+            1,
+            2,
+            900,
+            0,
+            List.of(new Stall(START_EPOCH_MILLIS - 1_000, 900), new Stall(START_EPOCH_MILLIS + 1_000, 250)));
+
     @TempDir
     private Path directory;
 
@@ -52,10 +66,15 @@ class RunScorerTest {
                 Map.of(
                         // The second node restarts, which resets its counter.
                         Counter.NODE_CPU_MICROS,
-                                List.of(createSeries(1_000, 1_100, 1_200, 9_000), createSeries(500, 700, 80)),
-                        Counter.COORDINATOR_CPU_MICROS, List.of(createSeries(0, 60, 120)),
-                        Counter.POD_REQUESTS, List.of(createSeries(0, 4, 4)),
-                        Counter.POD_DOCUMENT_RESPONSES, List.of(createSeries(0, 3, 3))));
+                        List.of(createSeries(1_000, 1_100, 1_200, 9_000), createSeries(500, 700, 80)),
+                        Counter.COORDINATOR_CPU_MICROS,
+                        List.of(createSeries(0, 60, 120)),
+                        Counter.SIMULATOR_BUSIEST_LOOP_CPU_MICROS,
+                        List.of(createSeries(0, 4, 4)),
+                        Counter.POD_REQUESTS,
+                        List.of(createSeries(0, 4, 4)),
+                        Counter.POD_DOCUMENT_RESPONSES,
+                        List.of(createSeries(0, 3, 3))));
     }
 
     @Test
@@ -109,12 +128,54 @@ class RunScorerTest {
     }
 
     @Test
+    void voidsRunWhoseGeneratorPausedAmongMeasuredQueries() throws Exception {
+        writeGenerator(1, REFUSED, Map.of(), new Stall(START_EPOCH_MILLIS + 3_000, 251));
+
+        RunScore score = RunScorer.readRun(RunRecord.openDirectory(directory), Integer.MAX_VALUE)
+                .computeScore(null);
+
+        assertThat(score.pauses())
+                .containsExactly(
+                        new RunScore.Pause("generator 1", 3_000, 251),
+                        new RunScore.Pause("simulator http://pods.test:9000", 1_000, 250));
+        assertThat(ScoreReport.formatReport(score)).contains("251 ms from second 3.0: generator 1", "VOID");
+    }
+
+    @Test
+    void namesMachinesAndPodsOfLateQueries() throws Exception {
+        writeGenerator(1, REFUSED, Map.of());
+        List<LateQuery.Step> path = List.of(
+                new LateQuery.Step("profile", "profile", 5, "pods-a", "10.0.0.1", 600, 20, 700, 10, 8),
+                new LateQuery.Step("post", "post", 6, "pods-b", "10.0.0.2", 0, 40, 800, 0, 0));
+        LateQuery.writeFile(
+                directory, 0, List.of(new LateQuery("q1", "node-3", Milestone.END, 280, 400, 850, 1_000, path)));
+        RunRecord run = RunRecord.openDirectory(directory);
+
+        String report = TailReport.formatReport(
+                RunScorer.readRun(run, Integer.MAX_VALUE).getMeasuredQueries(),
+                LateQuery.readFiles(directory),
+                run.getMeasuredRange());
+
+        assertThat(report)
+                .contains(
+                        "Late by end: 1 of 1 queries",
+                        "http://engine.test: 1 of 1",
+                        "mean 720 ms: 450 for the pod limit, 150 for permits held until the response, 120 for all else",
+                        "1 if permits counted from arrival, 0 without any collision",
+                        "u5 100%",
+                        "node-3 100%",
+                        "10.0.0.2 80%, 10.0.0.1 20%",
+                        "pods-b 80%");
+    }
+
+    @Test
     void rejectsRunWithMissingGenerator() {
         assertThatThrownBy(() -> RunRecord.openDirectory(directory))
                 .hasMessageContaining("expected the records of 2 generators");
     }
 
-    private void writeGenerator(int index, QueryRecord query, Map<Counter, List<CounterSeries>> counters)
+    private void writeGenerator(
+            int index, QueryRecord query, Map<Counter, List<CounterSeries>> counters, Stall... stalls)
             throws IOException {
         try (RecordWriter writer = new RecordWriter(directory.resolve("machine" + index), index)) {
             writer.writeQueryRecord(query);
@@ -126,8 +187,10 @@ class RunScorerTest {
                     index,
                     2,
                     counters,
-                    new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of()),
-                    null));
+                    new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of(SIMULATOR_LOAD)),
+                    null,
+                    Reachability.Rule.QUERY,
+                    List.of(stalls)));
         }
     }
 

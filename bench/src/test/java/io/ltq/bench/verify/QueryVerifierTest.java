@@ -251,14 +251,18 @@ class QueryVerifierTest {
         QueryRecord unlabelled = ReferenceEngine.recordQuery(WORLD, QueryShape.CELEBRITY);
         QueryRecord complete = ReferenceEngine.editRecord(unlabelled, record -> {
             getEntries(record).forEach(entry -> ((ObjectNode) entry).put("reason", "anonymous_copy"));
-            getEnd(record).withObject("/reasons").put("anonymous_copy", getEntries(record).size());
+            getEnd(record)
+                    .withObject("/reasons")
+                    .put("anonymous_copy", getEntries(record).size());
         });
         QueryRecord partial = ReferenceEngine.editRecord(complete, record -> {
             getEnd(record).put("status", "partial");
             record.withObject("/manifest").put("status", "partial");
         });
 
-        assertThat(verifier.verifyQuery(unlabelled)).extracting(Violation::check).containsOnly(Check.SHARING);
+        assertThat(verifier.verifyQuery(unlabelled))
+                .extracting(Violation::check)
+                .containsOnly(Check.SHARING);
         assertThat(verifier.verifyQuery(complete)).extracting(Violation::check).containsOnly(Check.LABEL);
         assertThat(verifier.verifyQuery(partial)).isEmpty();
         assertThat(new QueryVerifier(WORLD).verifyQuery(partial))

@@ -26,6 +26,19 @@ public final class AsciiBuffer {
         return this;
     }
 
+    public AsciiBuffer appendBytes(byte[] source, int byteCount) {
+        int offset = extendBy(byteCount);
+        System.arraycopy(source, 0, bytes, offset, byteCount);
+        return this;
+    }
+
+    /** Appends the lowest eight bits of {@code value}. */
+    public AsciiBuffer appendByte(int value) {
+        int offset = extendBy(1);
+        bytes[offset] = (byte) value;
+        return this;
+    }
+
     /** Appends the non-negative {@code value} in decimal. */
     public AsciiBuffer append(int value) {
         int digitCount = 1;

@@ -3,7 +3,6 @@ package io.ltq.simulator.http;
 import static io.ltq.simulator.http.Http2Encoding.writeFrameHeader;
 
 import io.ltq.simulator.content.AsciiBuffer;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -30,7 +29,6 @@ final class Http2Connection extends PodConnection {
     private int connectionWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int initialStreamWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int lastStreamId;
-    private int headersFrameStart;
     private boolean isTableSizeUpdateDue;
 
     Http2Connection(Channel channel, PodEventLoop loop, int originIndex) {
@@ -104,25 +102,24 @@ final class Http2Connection extends PodConnection {
 
     @Override
     void beginHeaders(int streamId, AsciiBuffer status) {
-        ByteBuf output = getOutput();
-        headersFrameStart = output.writerIndex();
-        writeFrameHeader(output, 0, Http2FrameTypes.HEADERS, 0, streamId);
+        headerBlock.clear();
         if (isTableSizeUpdateDue) {
             isTableSizeUpdateDue = false;
-            Http2Encoding.writeEmptyTableSize(output);
+            Http2Encoding.appendEmptyTableSize(headerBlock);
         }
-        Http2Encoding.writeStatus(output, status);
+        Http2Encoding.appendStatus(headerBlock, status);
     }
 
     @Override
     void writeHeader(ResponseHeader header, AsciiBuffer value) {
-        Http2Encoding.writeHeader(getOutput(), header, value);
+        Http2Encoding.appendHeader(headerBlock, header, value);
     }
 
     @Override
     void endHeaders(int streamId, boolean endsStream) {
         int flags = Http2Flags.END_HEADERS | (endsStream ? Http2Flags.END_STREAM : 0);
-        Http2Encoding.completeFrame(getOutput(), headersFrameStart, flags);
+        writeFrameHeader(getOutput(), headerBlock.getLength(), Http2FrameTypes.HEADERS, flags, streamId)
+                .writeBytes(headerBlock.getArray(), 0, headerBlock.getLength());
         if (endsStream) {
             removeStream(streamId);
         }

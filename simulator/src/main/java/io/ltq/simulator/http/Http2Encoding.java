@@ -18,40 +18,35 @@ final class Http2Encoding {
                 .writeInt(streamId);
     }
 
-    /** Sets the length and flags of the frame that starts at {@code frameStart} and ends at the writer index. */
-    static void completeFrame(ByteBuf output, int frameStart, int flags) {
-        output.setMedium(frameStart, output.writerIndex() - frameStart - 9).setByte(frameStart + 4, flags);
+    static void appendEmptyTableSize(AsciiBuffer block) {
+        block.appendByte(TABLE_SIZE_UPDATE_TO_ZERO);
     }
 
-    static void writeEmptyTableSize(ByteBuf output) {
-        output.writeByte(TABLE_SIZE_UPDATE_TO_ZERO);
+    static void appendStatus(AsciiBuffer block, AsciiBuffer status) {
+        appendString(block.appendByte(STATUS_STATIC_TABLE_INDEX), status.getArray(), status.getLength());
     }
 
-    static void writeStatus(ByteBuf output, AsciiBuffer status) {
-        writeString(output.writeByte(STATUS_STATIC_TABLE_INDEX), status.getArray(), status.getLength());
-    }
-
-    static void writeHeader(ByteBuf output, ResponseHeader header, AsciiBuffer value) {
-        writeInteger(output, NAME_INDEX_PREFIX_MASK, header.staticTableIndex);
+    static void appendHeader(AsciiBuffer block, ResponseHeader header, AsciiBuffer value) {
+        appendInteger(block, NAME_INDEX_PREFIX_MASK, header.staticTableIndex);
         if (header.staticTableIndex == 0) {
-            writeString(output, header.nameBytes, header.nameBytes.length);
+            appendString(block, header.nameBytes, header.nameBytes.length);
         }
-        writeString(output, value.getArray(), value.getLength());
+        appendString(block, value.getArray(), value.getLength());
     }
 
-    private static void writeString(ByteBuf output, byte[] bytes, int length) {
-        writeInteger(output, STRING_LENGTH_PREFIX_MASK, length);
-        output.writeBytes(bytes, 0, length);
+    private static void appendString(AsciiBuffer block, byte[] bytes, int length) {
+        appendInteger(block, STRING_LENGTH_PREFIX_MASK, length);
+        block.appendBytes(bytes, length);
     }
 
-    private static void writeInteger(ByteBuf output, int prefixMask, int value) {
-        output.writeByte(Math.min(value, prefixMask));
+    private static void appendInteger(AsciiBuffer block, int prefixMask, int value) {
+        block.appendByte(Math.min(value, prefixMask));
         if (value >= prefixMask) {
             int remainder = value - prefixMask;
             for (; remainder >= 0x80; remainder >>>= 7) {
-                output.writeByte(remainder | 0x80);
+                block.appendByte(remainder | 0x80);
             }
-            output.writeByte(remainder);
+            block.appendByte(remainder);
         }
     }
 }

@@ -22,6 +22,10 @@ abstract class PodConnection extends ChannelInboundHandlerAdapter {
 
     protected final Channel channel;
     protected final PodRequest request = new PodRequest();
+
+    /** Collects the header fields of a response, since each write to {@link #getOutput} checks bounds and liveness. */
+    protected final AsciiBuffer headerBlock;
+
     private final PodEventLoop loop;
     private final int originIndex;
     private @Nullable ByteBuf output;
@@ -30,6 +34,7 @@ abstract class PodConnection extends ChannelInboundHandlerAdapter {
     PodConnection(Channel channel, PodEventLoop loop, int originIndex) {
         this.channel = channel;
         this.loop = loop;
+        this.headerBlock = loop.headerBlock;
         this.originIndex = originIndex;
     }
 

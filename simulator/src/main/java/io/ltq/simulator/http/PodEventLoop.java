@@ -1,11 +1,11 @@
 package io.ltq.simulator.http;
 
-import io.ltq.simulator.record.Arrival;
-import java.util.List;
 import io.ltq.simulator.auth.Authenticator;
+import io.ltq.simulator.content.AsciiBuffer;
 import io.ltq.simulator.content.DelayModel;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.PodHealth;
+import io.ltq.simulator.record.Arrival;
 import io.ltq.simulator.record.LoadMeter.LoopReport;
 import io.ltq.simulator.record.RequestLog;
 import io.ltq.simulator.record.RequestRecorder;
@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class PodEventLoop {
     private static final Logger LOGGER = LoggerFactory.getLogger(PodEventLoop.class);
+
+    /** Shared by all connections, which write one response at a time. */
+    final AsciiBuffer headerBlock = new AsciiBuffer(512);
 
     private final EventLoop executor;
     private final PodContent content;
@@ -105,7 +109,7 @@ final class PodEventLoop {
                     TimeUnit.NANOSECONDS.toMillis(cpuNanos - cpuNanosAtReset),
                     stalls.getStallCount(),
                     stalls.getMaxStallMillis(),
-stalls.listLongStalls());
+                    stalls.listLongStalls());
             if (resetsCounters) {
                 recorder.resetCounters();
                 stalls.resetCounters();

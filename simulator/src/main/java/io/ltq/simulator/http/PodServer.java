@@ -1,11 +1,10 @@
 package io.ltq.simulator.http;
 
-import io.ltq.simulator.record.Arrival;
-import java.util.List;
 import io.ltq.simulator.auth.Authenticator;
 import io.ltq.simulator.auth.TokenCache;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.PodHealth;
+import io.ltq.simulator.record.Arrival;
 import io.ltq.simulator.record.LoadMeter;
 import io.ltq.simulator.record.SimulatorReport;
 import io.netty.channel.EventLoop;
@@ -20,6 +19,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

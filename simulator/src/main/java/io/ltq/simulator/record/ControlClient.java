@@ -1,6 +1,5 @@
 package io.ltq.simulator.record;
 
-import org.jspecify.annotations.Nullable;
 import io.ltq.api.Json;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking client of the control endpoints of all processes that serve one world. A failed call throws
@@ -46,7 +46,8 @@ public final class ControlClient {
         return List.of(sendRequest("POST", controlUrls.get(processIndex), "/arrivals", selection, Arrival[].class));
     }
 
-    private static <T> T sendRequest(String method, String controlUrl, String path, @Nullable Object requestBody, Class<T> responseType) {
+    private static <T> T sendRequest(
+            String method, String controlUrl, String path, @Nullable Object requestBody, Class<T> responseType) {
         URI uri = URI.create(controlUrl).resolve(path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

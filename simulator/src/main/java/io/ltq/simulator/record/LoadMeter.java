@@ -14,7 +14,8 @@ public final class LoadMeter {
     private final long startGcMillis = readGcMillis();
 
     /** The figures of one event loop over the same period. */
-    public record LoopReport(SimulatorReport requests, long cpuMillis, long stallCount, long maxStallMillis, List<Stall> longStalls) {}
+    public record LoopReport(
+            SimulatorReport requests, long cpuMillis, long stallCount, long maxStallMillis, List<Stall> longStalls) {}
 
     public SimulatorReport createReport(List<LoopReport> loops) {
         ProcessLoad load = new ProcessLoad(
@@ -25,7 +26,7 @@ public final class LoadMeter {
                 loops.stream().mapToLong(LoopReport::stallCount).sum(),
                 loops.stream().mapToLong(LoopReport::maxStallMillis).max().orElse(0),
                 readGcMillis() - startGcMillis,
- loops.stream().flatMap(loop -> loop.longStalls().stream()).toList());
+                loops.stream().flatMap(loop -> loop.longStalls().stream()).toList());
         return loops.stream()
                 .map(LoopReport::requests)
                 .reduce(SimulatorReport.ofProcess(load), SimulatorReport::mergeWith);

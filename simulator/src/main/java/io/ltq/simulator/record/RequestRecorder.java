@@ -1,12 +1,11 @@
 package io.ltq.simulator.record;
 
-import java.util.IdentityHashMap;
-import java.net.InetSocketAddress;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.record.SimulatorReport.Violation;
 import io.ltq.simulator.record.SimulatorReport.WatchedPod;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,7 +69,7 @@ public final class RequestRecorder {
     /** {@code wallClockOffsetMillis} is the wall clock minus the clock of {@link #recordArrival}. */
     public List<Arrival> listArrivals(Arrival.Selection selection, long wallClockOffsetMillis) {
         long startMicros = (selection.startEpochMillis() - wallClockOffsetMillis) * 1_000;
-        Map<SocketAddress, String> hostsBySender = new IdentityHashMap<>();
+        Map<SocketAddress, String> hostsBySender = new HashMap<>();
         List<Arrival> arrivals = new ArrayList<>();
         for (int pod : selection.pods()) {
             for (ArrivalHistory.Entry entry : history.listArrivals(pod, startMicros)) {

@@ -66,7 +66,7 @@ public record SimulatorReport(
             long stallCount,
             long maxStallMillis,
             long gcMillis,
-@Nullable List<Stall> longStalls) {
+            @Nullable List<Stall> longStalls) {
         /** Returns the share of time that the busiest event loop used a CPU; near 1, the simulator is saturated. */
         public double getUtilization() {
             return (double) busiestLoopCpuMillis / (double) Math.max(1, elapsedMillis);

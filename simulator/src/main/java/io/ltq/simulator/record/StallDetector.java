@@ -1,11 +1,11 @@
 package io.ltq.simulator.record;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.List;
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Detects the periods in which a thread did not run, from the lateness of its ticks. Requests that arrive during a
@@ -41,7 +41,8 @@ public final class StallDetector {
         if (latenessMillis >= MIN_STALL_MILLIS) {
             recordStall(new Stall(nowMillis - latenessMillis, latenessMillis));
         }
-        while (!recentStalls.isEmpty() && nowMillis - recentStalls.getFirst().computeEndEpochMillis() > HISTORY_MILLIS) {
+        while (!recentStalls.isEmpty()
+                && nowMillis - recentStalls.getFirst().computeEndEpochMillis() > HISTORY_MILLIS) {
             recentStalls.removeFirst();
         }
     }

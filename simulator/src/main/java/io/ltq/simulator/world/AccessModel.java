@@ -76,6 +76,9 @@ final class AccessModel {
             case REACTION -> index < SocialGraph.REACTION_COUNT && !isDeleted(document);
             case POST -> index < graph.getPostCount(pod) && !isDeleted(document);
             case FOLLOW_LIST -> index < graph.getFollowListCount(pod);
+            case TIMELINE -> graph.hasTimelines();
+            case TIMELINE_POST ->
+                graph.hasTimelines() && index < SocialGraph.TIMELINE_POST_COUNT && !isDeleted(document);
             case UNKNOWN -> false;
             default -> true;
         };
@@ -106,7 +109,8 @@ final class AccessModel {
     }
 
     private boolean isReadable(long document, int viewer, int revision) {
-        if (viewer == PodContent.getPod(document) || DocumentKind.of(document) == DocumentKind.PROFILE) {
+        DocumentKind kind = DocumentKind.of(document);
+        if (viewer == PodContent.getPod(document) || kind == DocumentKind.PROFILE || kind == DocumentKind.TIMELINE) {
             return true;
         }
         if (isForFollowersOnly(document)) {
@@ -129,7 +133,7 @@ final class AccessModel {
 
     private boolean isPrivateActivity(long document) {
         DocumentKind kind = DocumentKind.of(document);
-        return (kind == DocumentKind.REACTION || kind == DocumentKind.POST)
+        return (kind == DocumentKind.REACTION || kind == DocumentKind.POST || kind == DocumentKind.TIMELINE_POST)
                 && !graph.isPublicPod(PodContent.getPod(document));
     }
 

@@ -12,7 +12,9 @@ enum DocumentKind {
     STORAGE_DESCRIPTION(PodContent.STORAGE_DESCRIPTION_PATH, false),
     ENDLESS_PAGE("endless/", true),
     REDIRECT_LOOP("loop/", true),
-    UNKNOWN("unknown", false);
+    UNKNOWN("unknown", false),
+    TIMELINE("timeline/", false),
+    TIMELINE_POST("timeline/", true);
 
     private static final int INDEX_BITS = 24;
     static final int MAX_INDEX = (1 << INDEX_BITS) - 1;

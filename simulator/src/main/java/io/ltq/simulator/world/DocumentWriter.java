@@ -12,6 +12,7 @@ final class DocumentWriter {
             + "@prefix dc: <http://purl.org/dc/terms/>.\n"
             + "@prefix foaf: <http://xmlns.com/foaf/0.1/>.\n"
             + "@prefix xsd: <http://www.w3.org/2001/XMLSchema#>.\n";
+    private static final String LDP_PREFIX = "@prefix ldp: <http://www.w3.org/ns/ldp#>.\n";
     private static final int MIN_SIZE_BYTES = 512;
     private static final int MAX_TARGET_SIZE_BYTES = 2_000;
     private static final int MAX_DESCRIPTION_LENGTH = 80;
@@ -22,11 +23,11 @@ final class DocumentWriter {
     private final LiteralWriter literals;
     private final SeededHash sizeHash;
 
-    DocumentWriter(long seed, SocialGraph graph, AccessModel access, UrlScheme urls) {
+    DocumentWriter(long seed, SocialGraph graph, AccessModel access, UrlScheme urls, LiteralWriter literals) {
         this.graph = graph;
         this.access = access;
         this.urls = urls;
-        literals = new LiteralWriter(seed);
+        this.literals = literals;
         sizeHash = new SeededHash(seed, "size");
     }
 
@@ -39,6 +40,8 @@ final class DocumentWriter {
             case PROFILE -> appendProfile(PodContent.getPod(document), output);
             case FOLLOW_LIST -> appendFollowList(document, output);
             case ROOT_CONTAINER -> appendRootContainer(PodContent.getPod(document), output);
+            case TIMELINE -> appendTimeline(PodContent.getPod(document), output);
+            case TIMELINE_POST -> appendTimelinePost(document, viewer, revision, output);
             case ENDLESS_PAGE -> appendEndlessPage(DocumentKind.getIndex(document), output);
             default -> throw new IllegalArgumentException("kind " + DocumentKind.of(document) + " has no template");
         }
@@ -49,6 +52,9 @@ final class DocumentWriter {
         output.append("<#me> a foaf:Person;\n  foaf:name \"User ").append(pod);
         output.append("\";\n  sn:city \"").append(LiteralWriter.getCityName(graph.getHomeCity(pod)));
         output.append("\";\n  <http://www.w3.org/ns/pim/space#storage> <./>");
+        if (graph.hasTimelines()) {
+            output.append(";\n  sn:timeline <timeline/>");
+        }
         int listCount = graph.getFollowListCount(pod);
         for (int index = 0; index < listCount; index++) {
             output.append(index == 0 ? ";\n  sn:followList " : ", ");
@@ -103,8 +109,29 @@ final class DocumentWriter {
         appendLink(SocialGraph.getTargetPost(reaction), output);
     }
 
+    /** As on Community Solid Server, the container states the modification time of each member. */
+    private void appendTimeline(int pod, AsciiBuffer output) {
+        output.append(LDP_PREFIX);
+        for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
+            output.append("<").append(index).append("> dc:modified ");
+            literals.appendCreationTime(DocumentKind.TIMELINE_POST.createKey(pod, index), output)
+                    .append(".\n");
+        }
+        output.append("<> a ldp:BasicContainer");
+        for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
+            output.append(index == 0 ? ";\n  ldp:contains <" : ", <")
+                    .append(index)
+                    .append(">");
+        }
+    }
+
+    private void appendTimelinePost(long post, int viewer, int revision, AsciiBuffer output) {
+        output.append("<> a sn:Post;\n  dc:creator <../profile#me>;\n  sn:text ");
+        appendContent(post, viewer, revision, output);
+    }
+
     private void appendRootContainer(int pod, AsciiBuffer output) {
-        output.append("@prefix ldp: <http://www.w3.org/ns/ldp#>.\n");
+        output.append(LDP_PREFIX);
         output.append("<> a ldp:BasicContainer, <http://www.w3.org/ns/pim/space#Storage>;\n  ldp:contains <profile>");
         appendMembers(DocumentKind.FOLLOW_LIST, pod, graph.getFollowListCount(pod), output);
         appendMembers(DocumentKind.POST, pod, graph.getPostCount(pod), output);

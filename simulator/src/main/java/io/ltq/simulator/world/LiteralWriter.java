@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 
 /** Generates the literals of documents. A text is a substring of one random corpus, so it costs one copy. Immutable. */
 final class LiteralWriter {
+    /** The world's year has twelve months of 28 days. */
+    static final int YEAR_SECONDS = 12 * 28 * 86_400;
+
     private static final List<String> CITIES =
             List.of(("Accra Bergen Cusco Delhi Essen Fukuoka Ghent Hanoi Izmir Jaipur "
                             + "Kigali Lyon Malaga Nairobi Osaka Porto Quito Riga Split Tartu")
@@ -40,8 +43,16 @@ final class LiteralWriter {
         return output.append(corpus, start, start + length);
     }
 
+    /** Returns a number that orders documents by their creation time. */
+    int getCreationSecond(long document) {
+        return dateHash.getInt(document, YEAR_SECONDS);
+    }
+
     AsciiBuffer appendCreationTime(long document, AsciiBuffer output) {
-        int second = dateHash.getInt(document, 12 * 28 * 86_400);
+        return appendDateTime(getCreationSecond(document), output);
+    }
+
+    static AsciiBuffer appendDateTime(int second, AsciiBuffer output) {
         int day = second / 86_400;
         output.append("\"2026-").appendDigits(1 + day / 28, 2);
         output.append("-").appendDigits(1 + day % 28, 2);

@@ -1,8 +1,9 @@
 package io.ltq.simulator.world;
 
 import io.ltq.api.WireNamed;
+import io.ltq.simulator.content.AsciiBuffer;
 
-/** The queries of the workload. Each names one IRI, its seed, and is meant for the default {@code query} rule. */
+/** The queries of the workload. Each names one IRI, its seed, and is meant for the rules {@code query} and {@code demand}. */
 public enum QueryShape implements WireNamed {
     /** Posts of followees that mention the viewer's city, newest first, with one row per like or comment. */
     ORDERED,
@@ -13,7 +14,17 @@ public enum QueryShape implements WireNamed {
     /** {@link #ORDERED}, including the posts that followees share: 200,000 in the case of the hub. */
     HUB,
     /** The celebrity's recent posts: six documents of one pod. */
-    CELEBRITY;
+    CELEBRITY,
+    /** The newest 20 posts in the followees' dated containers. */
+    NEWEST_20,
+    /** The posts of the last two days in those containers, newest first: about 26. */
+    NEW_SINCE;
+
+    /** The LIMIT of {@link #TOP_20} and {@link #NEWEST_20}. */
+    public static final int LIMIT = 20;
+
+    /** The earliest {@link World#getDateSecond} that passes the filter of {@link #NEW_SINCE}. */
+    public static final int SINCE_SECOND = LiteralWriter.YEAR_SECONDS - 2 * 86_400;
 
     private static final String PREFIXES = "PREFIX sn: <" + World.VOCABULARY + ">\n"
             + "PREFIX dc: <http://purl.org/dc/terms/>\n"
@@ -24,13 +35,22 @@ public enum QueryShape implements WireNamed {
     private static final String OWN_AND_SHARED_POSTS = "{ ?author sn:post ?post } UNION { ?author sn:shares ?post }";
     private static final String NEWEST_FIRST = "ORDER BY DESC(?created)\n";
 
+    public boolean hasLimit() {
+        return this == TOP_20 || this == NEWEST_20;
+    }
+
+    /** Returns whether the query needs {@link Variant#DATED_CONTAINERS}. */
+    public boolean readsTimelines() {
+        return this == NEWEST_20 || this == NEW_SINCE;
+    }
+
     String formatQuery(String seed) {
         String query = switch (this) {
             case ORDERED -> formatHomepage(seed, REACTION_COLUMNS, OWN_POSTS) + NEWEST_FIRST;
             case UNORDERED -> formatHomepage(seed, REACTION_COLUMNS, OWN_POSTS);
             case TOP_20 ->
                 formatHomepage(seed, COUNT_COLUMNS, OWN_POSTS) + "GROUP BY ?post ?created ?authorName ?text\n"
-                        + NEWEST_FIRST + "LIMIT 20\n";
+                        + NEWEST_FIRST + "LIMIT " + LIMIT + "\n";
             case HUB -> formatHomepage(seed, REACTION_COLUMNS, OWN_AND_SHARED_POSTS) + NEWEST_FIRST;
             case CELEBRITY -> """
                     SELECT ?post ?created ?authorName ?text WHERE {
@@ -38,8 +58,29 @@ public enum QueryShape implements WireNamed {
                       ?post dc:created ?created ; sn:text ?text .
                     }
                     """.formatted(seed);
+            case NEWEST_20 -> formatTimeline(seed, "") + "LIMIT " + LIMIT + "\n";
+            case NEW_SINCE ->
+                formatTimeline(
+                        seed,
+                        " FILTER(?modified >= " + LiteralWriter.appendDateTime(SINCE_SECOND, new AsciiBuffer(64))
+                                + ")");
         };
         return PREFIXES + query;
+    }
+
+    private static String formatTimeline(String webId, String filter) {
+        return """
+                PREFIX ldp: <http://www.w3.org/ns/ldp#>
+                PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
+                SELECT ?post ?modified ?authorName ?text WHERE {
+                  <%s> sn:followList ?list .
+                  ?list sn:follows ?author .
+                  ?author foaf:name ?authorName ; sn:timeline ?timeline .
+                  ?timeline ldp:contains ?post .
+                  ?post dc:modified ?modified ; sn:text ?text .%s
+                }
+                ORDER BY DESC(?modified)
+                """.formatted(webId, filter);
     }
 
     private static String formatHomepage(String webId, String extraColumns, String postPattern) {

@@ -16,6 +16,7 @@ final class SocialGraph {
     static final int COMMUNITY_SIZE = 21;
     static final int RECENT_POST_COUNT = 5;
     static final int REACTION_COUNT = (COMMUNITY_SIZE - 1) * RECENT_POST_COUNT;
+    static final int TIMELINE_POST_COUNT = 40;
     static final int CITY_COUNT = 20;
     static final int CELEBRITY_POD = 0;
     static final int HUB_POD = COMMUNITY_SIZE;
@@ -32,6 +33,7 @@ final class SocialGraph {
     private static final double HUB_FOLLOWER_SHARE = 0.02;
     private static final double NO_REACTION_SHARE = 0.05;
     private static final double REACTION_PROBABILITY = 0.84;
+    private static final double LOW_REACTION_PROBABILITY = 0.01;
     private static final double COMMENT_SHARE = 0.35;
 
     /** The share of reactions and city mentions that are drawn again in each revision. */
@@ -42,6 +44,8 @@ final class SocialGraph {
 
     private final WorldSettings settings;
     private final int publicCommunityCount;
+    private final double reactionProbability;
+    private final boolean hasTimelines;
     private final PowerLaw popularity;
     private final SeededHash followCountHash;
     private final SeededHash followeeHash;
@@ -57,6 +61,9 @@ final class SocialGraph {
         publicCommunityCount = settings.hasVariant(Variant.ALL_PRIVATE)
                 ? 0
                 : (int) (settings.podCount() * PUBLIC_POD_SHARE / COMMUNITY_SIZE);
+        reactionProbability =
+                settings.hasVariant(Variant.FEW_REACTIONS) ? LOW_REACTION_PROBABILITY : REACTION_PROBABILITY;
+        hasTimelines = settings.hasVariant(Variant.DATED_CONTAINERS);
         popularity = new PowerLaw(getPublicPodCount() - RESERVED_RANK_COUNT, 100, 1.25);
         followCountHash = new SeededHash(settings.seed(), "followCount");
         followeeHash = new SeededHash(settings.seed(), "followee");
@@ -70,6 +77,10 @@ final class SocialGraph {
 
     boolean isPublicPod(int pod) {
         return pod < getPublicPodCount();
+    }
+
+    boolean hasTimelines() {
+        return hasTimelines;
     }
 
     boolean followsCelebrity(int user) {
@@ -123,7 +134,7 @@ final class SocialGraph {
             return PodContent.NO_DOCUMENT;
         }
         long reaction = DocumentKind.REACTION.createKey(member, (distance - 1) * RECENT_POST_COUNT + postIndex);
-        return reactionHash.getFraction(reaction, getEffectiveRevision(reaction, revision)) < REACTION_PROBABILITY
+        return reactionHash.getFraction(reaction, getEffectiveRevision(reaction, revision)) < reactionProbability
                 ? reaction
                 : PodContent.NO_DOCUMENT;
     }

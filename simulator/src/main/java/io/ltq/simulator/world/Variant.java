@@ -22,7 +22,11 @@ public enum Variant {
     /** Half of the stalled pods trickle their bodies instead, and half of the unreachable pods truncate them. */
     BROKEN_BODIES,
     /** Every pod of the last origin is stalled. */
-    HANGING_PROVIDER;
+    HANGING_PROVIDER,
+    /** Every pod also has a container of dated posts, and the queries read the newest of those. */
+    DATED_CONTAINERS,
+    /** Five posts have about one reaction in all, so that following fewer links saves little. */
+    FEW_REACTIONS;
 
     /** Returns the name on the command line and in JSON, such as {@code live-edits}. */
     @JsonValue

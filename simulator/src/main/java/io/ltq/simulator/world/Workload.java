@@ -29,7 +29,7 @@ public final class Workload {
         activity = new PowerLaw(world.getPodCount(), world.getPodCount() / 10_000.0, 0.75);
     }
 
-    /** Draws a query of the reference mix that will arrive at {@code epochMillis}. */
+    /** Draws a query of the world's mix that will arrive at {@code epochMillis}. */
     public WorkloadQuery sampleQuery(RandomGenerator random, long epochMillis) {
         return sampleQuery(sampleShape(random), random, epochMillis);
     }
@@ -57,6 +57,9 @@ public final class Workload {
         if (world.getSettings().hasVariant(Variant.HUB) && random.nextDouble() < HUB_QUERY_SHARE) {
             return QueryShape.HUB;
         }
+        if (world.getSettings().hasVariant(Variant.DATED_CONTAINERS)) {
+            return random.nextBoolean() ? QueryShape.NEWEST_20 : QueryShape.NEW_SINCE;
+        }
         return switch (random.nextInt(4)) {
             case 0 -> QueryShape.UNORDERED;
             case 1 -> QueryShape.TOP_20;
@@ -68,6 +71,7 @@ public final class Workload {
         return switch (shape) {
             case HUB -> world.getGraph().followsHub(viewer);
             case CELEBRITY -> world.getGraph().followsCelebrity(viewer);
+            case NEWEST_20, NEW_SINCE -> world.getGraph().hasTimelines();
             default -> true;
         };
     }

@@ -7,6 +7,7 @@ import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.content.Response;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -32,6 +33,7 @@ public final class World implements PodContent {
     private final AccessModel access;
     private final FailureModel failures;
     private final DelayModel delays;
+    private final LiteralWriter literals;
     private final DocumentWriter writer;
 
     /** The only stored document: about 10 MB, generated on first use and exempt from live edits. */
@@ -45,7 +47,8 @@ public final class World implements PodContent {
         access = new AccessModel(settings, graph);
         failures = new FailureModel(settings, layout);
         delays = new DelayModel(settings.seed());
-        writer = new DocumentWriter(settings.seed(), graph, access, urls);
+        literals = new LiteralWriter(settings.seed());
+        writer = new DocumentWriter(settings.seed(), graph, access, urls, literals);
     }
 
     /** Returns the viewer for whom {@code text} was generated, if it comes from a viewer-dependent document. */
@@ -91,6 +94,20 @@ public final class World implements PodContent {
                 && graph.getMentionedCity(document, settings.getRevision(epochMillis)) == graph.getHomeCity(viewer);
     }
 
+    public boolean isTimelinePost(long document) {
+        return DocumentKind.of(document) == DocumentKind.TIMELINE_POST;
+    }
+
+    /** Returns the second of the world's year that the document states as its date, or its container does. */
+    public int getDateSecond(long document) {
+        return literals.getCreationSecond(document);
+    }
+
+    /** Returns a name such as {@code follow_list} for reports. */
+    public String getKindName(long document) {
+        return DocumentKind.of(document).name().toLowerCase(Locale.ROOT);
+    }
+
     /** Supplies the follow lists of {@code viewer}, which are all that a homepage follows from its seed. */
     public void forEachSeedLink(int viewer, LongConsumer consumer) {
         int listCount = graph.getFollowListCount(viewer);
@@ -113,8 +130,22 @@ public final class World implements PodContent {
         } else if (kind == DocumentKind.PROFILE) {
             forEachPost(pod, includesHubLinks && pod == HUB_POD, consumer);
         } else if (kind == DocumentKind.FOLLOW_LIST) {
-            graph.forEachFollowee(
-                    pod, DocumentKind.getIndex(document), followee -> consumer.accept(getProfile(followee)));
+            forEachFollowee(document, consumer);
+        }
+    }
+
+    /** As {@link #forEachLink}, for the queries over {@link Variant#DATED_CONTAINERS}. */
+    public void forEachTimelineLink(long document, LongConsumer consumer) {
+        int pod = PodContent.getPod(document);
+        switch (DocumentKind.of(document)) {
+            case FOLLOW_LIST -> forEachFollowee(document, consumer);
+            case PROFILE -> consumer.accept(DocumentKind.TIMELINE.createKey(pod, 0));
+            case TIMELINE -> {
+                for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
+                    consumer.accept(DocumentKind.TIMELINE_POST.createKey(pod, index));
+                }
+            }
+            default -> {}
         }
     }
 
@@ -195,6 +226,13 @@ public final class World implements PodContent {
 
     SocialGraph getGraph() {
         return graph;
+    }
+
+    private void forEachFollowee(long list, LongConsumer consumer) {
+        graph.forEachFollowee(
+                PodContent.getPod(list),
+                DocumentKind.getIndex(list),
+                followee -> consumer.accept(getProfile(followee)));
     }
 
     private void forEachPost(int author, boolean includesHubLinks, LongConsumer consumer) {

@@ -1,0 +1,151 @@
+package io.ltq.bench.oracle;
+
+import com.apicatalog.jsonld.JsonLdError;
+import com.apicatalog.jsonld.JsonLdErrorCode;
+import com.apicatalog.jsonld.JsonLdOptions;
+import com.apicatalog.jsonld.document.JsonDocument;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.jena.atlas.web.ContentType;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.GraphMemFactory;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.irix.IRIxResolver;
+import org.apache.jena.query.ARQ;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.RDFParserBuilder;
+import org.apache.jena.riot.RiotException;
+import org.apache.jena.riot.lang.LangJSONLD11;
+import org.apache.jena.riot.lang.LangTriG;
+import org.apache.jena.riot.system.ErrorHandler;
+import org.apache.jena.riot.system.ErrorHandlerFactory;
+import org.apache.jena.riot.system.FactoryRDFStd;
+import org.apache.jena.riot.system.ParserProfileStd;
+import org.apache.jena.riot.system.PrefixMapFactory;
+import org.apache.jena.riot.system.StreamRDF;
+import org.apache.jena.riot.system.StreamRDFBase;
+import org.apache.jena.riot.tokens.TokenizerText;
+import org.apache.jena.sparql.core.Quad;
+import org.jspecify.annotations.Nullable;
+
+/** Parses response bodies of the media types that the engine documents as readable, with Jena. Not thread-safe. */
+final class BodyParser {
+    private static final ErrorHandler ERRORS = ErrorHandlerFactory.errorHandlerExceptionOnError();
+    private static final String ACTIVITY_STREAMS_TYPE = "application/activity+json";
+    private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
+
+    private final Function<String, byte @Nullable []> jsonLdContexts;
+    private final Map<String, String> resolvedAbsoluteIris = new HashMap<>();
+
+    BodyParser(Function<String, byte @Nullable []> jsonLdContexts) {
+        this.jsonLdContexts = jsonLdContexts;
+    }
+
+    /** Returns the triples of all graphs of {@code body}, or throws {@link RiotException}. */
+    Graph parseBody(String url, String contentType, byte[] body) {
+        Graph graph = GraphMemFactory.createDefaultGraphSameTerm();
+        StreamRDF sink = new StreamRDFBase() {
+            @Override
+            public void triple(Triple triple) {
+                graph.add(triple);
+            }
+
+            @Override
+            public void quad(Quad quad) {
+                graph.add(quad.asTriple());
+            }
+        };
+        ContentType type = ContentType.create(contentType.toLowerCase(Locale.ROOT));
+        switch (type.getContentTypeStr()) {
+            // Some servers label TriG as Turtle, of which it is a superset.
+            case "text/turtle",
+                    "application/turtle",
+                    "application/x-turtle",
+                    "application/trig",
+                    "application/x-trig" -> parseTrig(url, decodeText(type, body), sink);
+            case "text/n3", "text/rdf+n3", "application/n3" ->
+                runParser(RDFParser.fromString(decodeText(type, body), Lang.TURTLE), url, sink);
+            case "application/n-triples" -> runParser(RDFParser.fromString(decodeText(type, body), Lang.NT), url, sink);
+            case "application/n-quads", "application/nquads", "text/x-nquads" ->
+                runParser(RDFParser.fromString(decodeText(type, body), Lang.NQ), url, sink);
+            case "application/ld+json", ACTIVITY_STREAMS_TYPE, "application/json" ->
+                parseJsonLd(url, type.getContentTypeStr(), decodeText(type, body), sink);
+            case "application/rdf+xml", "application/xml", "text/xml" ->
+                runParser(RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.RDFXML), url, sink);
+            default -> throw new RiotException("contentType " + contentType + " is not an RDF format");
+        }
+        return graph;
+    }
+
+    /** Avoids the large buffers of {@link RDFParser}, and resolves each absolute IRI once for all documents. */
+    private void parseTrig(String url, String text, StreamRDF sink) {
+        ParserProfileStd profile =
+                new ParserProfileStd(
+                        new FactoryRDFStd(),
+                        ERRORS,
+                        IRIxResolver.create().base(url).allowRelative(false).build(),
+                        PrefixMapFactory.create(),
+                        ARQ.getContext(),
+                        /* checking= */ false,
+                        /* strictMode= */ false) {
+                    @Override
+                    public String resolveIRI(String iri, long line, long column) {
+                        return iri.startsWith("http://") || iri.startsWith("https://")
+                                ? resolvedAbsoluteIris.computeIfAbsent(iri, key -> super.resolveIRI(key, line, column))
+                                : super.resolveIRI(iri, line, column);
+                    }
+                };
+        new LangTriG(
+                        TokenizerText.create()
+                                .fromString(text)
+                                .errorHandler(ERRORS)
+                                .build(),
+                        profile,
+                        sink)
+                .parse();
+    }
+
+    private void parseJsonLd(String url, String mediaType, String text, StreamRDF sink) {
+        if (mediaType.equals("application/json") && !text.contains("\"@context\"") && !text.contains("\"@id\"")) {
+            throw new RiotException("the application/json body has neither @context nor @id");
+        }
+        JsonLdOptions options = new JsonLdOptions((iri, loaderOptions) -> loadContext(iri.toString()));
+        if (mediaType.equals(ACTIVITY_STREAMS_TYPE) && !text.contains("\"@context\"")) {
+            options.setExpandContext(ACTIVITY_STREAMS_CONTEXT);
+        }
+        runParser(RDFParser.fromString(text, Lang.JSONLD).set(LangJSONLD11.JSONLD_OPTIONS, options), url, sink);
+    }
+
+    private JsonDocument loadContext(String url) throws JsonLdError {
+        byte[] body = jsonLdContexts.apply(url);
+        if (body == null) {
+            throw new JsonLdError(JsonLdErrorCode.LOADING_REMOTE_CONTEXT_FAILED, "unknown context " + url);
+        }
+        return JsonDocument.of(new ByteArrayInputStream(body));
+    }
+
+    private static void runParser(RDFParserBuilder parser, String url, StreamRDF sink) {
+        parser.base(url).checking(false).errorHandler(ERRORS).parse(sink);
+    }
+
+    private static String decodeText(ContentType type, byte[] body) {
+        String charset = Objects.requireNonNullElse(type.getCharset(), "utf-8").replace("\"", "");
+        try {
+            String text = Charset.forName(charset)
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(body))
+                    .toString();
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+        } catch (CharacterCodingException | IllegalArgumentException exception) {
+            throw new RiotException("the body is not text in the charset " + charset, exception);
+        }
+    }
+}
