@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One event of a query's result stream. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = QueryEvent.Unknown.class)
@@ -42,7 +42,7 @@ public sealed interface QueryEvent {
 
     /**
      * Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer, and
-     * {@code incompletePatterns} a partial one.
+     * {@code incompletePatterns} a partial one. The last is null if an earlier version ended the query.
      */
     record End(
             Completeness status,
@@ -51,13 +51,8 @@ public sealed interface QueryEvent {
             Map<Reason, Integer> reasons,
             List<String> unreadSeeds,
             List<String> unmatchedPatterns,
-            List<IncompletePattern> incompletePatterns)
-            implements QueryEvent {
-        public End {
-            // A log of format 1 does not have the field.
-            incompletePatterns = Objects.requireNonNullElse(incompletePatterns, List.of());
-        }
-    }
+            @Nullable List<IncompletePattern> incompletePatterns)
+            implements QueryEvent {}
 
     /** Ends a query that cannot keep its promises. */
     record Failure(ErrorCode code, String detail) implements QueryEvent {}
