@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = PodCredential.ClientCredentials.class, name = "client_credentials")
 })
 public sealed interface PodCredential {
+    /** The request header that carries, as JSON, the credential to which an anonymous query belongs. */
+    String HEADER_NAME = "Ltq-Pod-Credential";
+
     /** A replayable token, sent to the configured bearer origins only. */
     record Bearer(String token) implements PodCredential {
         public Bearer {

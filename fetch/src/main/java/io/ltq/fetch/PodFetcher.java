@@ -89,7 +89,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         Credential credential =
                 context.credential() == null ? null : credentials.prepareCredential(context.credential());
         return new PodSession(
-                new Requester(context, credential, listener, returnListener), listener, router, timeSource);
+                new Requester(context, credential, listener, returnListener),
+                listener,
+                router,
+                credentials,
+                timeSource);
     }
 
     /** Completes once no request of a shard without permits is between its check and its write, or partly written. */
@@ -124,6 +128,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     /** Returns whether requests have been waiting for connections at most providers. No single origin can cause that. */
     public boolean hasWidespreadBacklog() {
         return resources.hasWidespreadBacklog();
+    }
+
+    /** Returns the time spent on the DPoP proofs of keys that are too expensive for the event loops. */
+    public long getSigningNanos() {
+        return credentials.getSigningNanos();
     }
 
     public long getCacheBytes() {

@@ -1,11 +1,13 @@
 package io.ltq.fetch;
 
+import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.Requester;
 import io.ltq.fetch.schedule.Waiter;
@@ -19,10 +21,17 @@ final class PodSession implements FetchSession {
     private final Requester requester;
     private final FetchListener listener;
     private final LoopRouter router;
+    private final CredentialRegistry credentials;
     private final TimeSource timeSource;
     private final List<@Nullable List<Waiter>> batches;
 
-    PodSession(Requester requester, FetchListener listener, LoopRouter router, TimeSource timeSource) {
+    PodSession(
+            Requester requester,
+            FetchListener listener,
+            LoopRouter router,
+            CredentialRegistry credentials,
+            TimeSource timeSource) {
+        this.credentials = credentials;
         this.requester = requester;
         this.listener = listener;
         this.router = router;
@@ -72,6 +81,11 @@ final class PodSession implements FetchSession {
     @Override
     public void updateDeadline(long deadlineNanos) {
         requester.setDeadlineNanos(deadlineNanos);
+    }
+
+    @Override
+    public void updateCredential(PodCredential credential) {
+        requester.setCredential(credentials.prepareCredential(credential));
     }
 
     @Override

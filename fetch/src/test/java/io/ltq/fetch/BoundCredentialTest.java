@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
@@ -17,6 +20,7 @@ import com.nimbusds.jose.util.Base64URL;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
@@ -27,11 +31,15 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundCredentialTest extends LoopbackFixture {
     private final AtomicInteger issuedCount = new AtomicInteger();
@@ -94,8 +102,7 @@ class BoundCredentialTest extends LoopbackFixture {
 
         assertThatThrownBy(() -> CredentialRegistry.validateCredential(credential))
                 .hasMessageContaining("privateJwk");
-        assertThat(fetchDocument(pod.getOrigin() + "/a/doc", credential))
-                .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
+        assertRejected(fetchDocument(pod.getOrigin() + "/a/doc", credential), "privateJwk");
     }
 
     @Test
@@ -131,12 +138,13 @@ class BoundCredentialTest extends LoopbackFixture {
         String issuer = startIssuer().getOrigin();
         TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
         tokenType = "Bearer";
+        String url = pod.getOrigin() + "/a/doc";
 
-        for (String secret : List.of("wrong", "secret")) {
-            assertThat(fetchDocument(
-                            pod.getOrigin() + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", secret)))
-                    .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
-        }
+        assertRejected(
+                fetchDocument(url, new PodCredential.ClientCredentials(issuer, "id", "wrong")), "HTTP status 401");
+        assertRejected(
+                fetchDocument(url, new PodCredential.ClientCredentials(issuer, "id", "secret")),
+                "token_type is not DPoP");
         assertThat(pod.calls).isEmpty();
     }
 
@@ -146,9 +154,83 @@ class BoundCredentialTest extends LoopbackFixture {
         TestServer unlisted = addServer(new TestServer(Protocol.HTTP_1, null, Call::sendTurtle));
         tokenEndpoint = unlisted.getOrigin() + "/token";
 
-        assertThat(fetchDocument(issuer + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", "secret")))
-                .isEqualTo(new Missed(Reason.CREDENTIAL_REJECTED, 0));
+        assertRejected(
+                fetchDocument(issuer + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", "secret")),
+                "no token from issuer " + issuer);
         assertThat(unlisted.calls).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/a/2027-01-08T10:00:00Z, /a/2027-01-08T10%3A00%3A00Z",
+        "'/a/me@home/1+1,2', /a/me%40home/1%2B1%2C2",
+        "/a/%C3%A9%2F:%21, /a/%C3%A9%2F%3A!"
+    })
+    void learnsWhichSpellingOfTheUrlAServerExpects(String path, String encodedPath) throws JOSEException {
+        AtomicReference<String> expectedPath = new AtomicReference<>(encodedPath);
+        TestServer pod = startServer(Protocol.HTTP_1, call -> {
+            Object claimedUrl = parseProof(call).getPayload().toJSONObject().get("htu");
+            call.sendStatus(claimedUrl.equals("http://" + call.headers().get("host") + expectedPath.get()) ? 200 : 401);
+        });
+        PodCredential credential = new PodCredential.Dpop(
+                "token", new ECKeyGenerator(Curve.P_256).generate().toJSONObject());
+        String url = pod.getOrigin() + path;
+
+        assertThat(fetchDocument(url, credential)).isInstanceOf(Fetched.class);
+        assertThat(fetchDocument(url, credential)).isInstanceOf(Fetched.class);
+        assertThat(pod.calls).hasSize(3);
+        expectedPath.set(path);
+        assertThat(fetchDocument(url, credential)).isInstanceOf(Fetched.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RS256", "PS256", "ES384"})
+    void signsWithExpensiveKeysOutsideTheEventLoops(String algorithmName) throws JOSEException {
+        JWSAlgorithm algorithm = JWSAlgorithm.parse(algorithmName);
+        JWK key = algorithm.equals(JWSAlgorithm.ES384)
+                ? new ECKeyGenerator(Curve.P_384).generate()
+                : new RSAKeyGenerator(2048).algorithm(algorithm).generate();
+        TestServer pod = startServer(Protocol.HTTP_2, Call::sendTurtle);
+
+        assertThat(fetchDocuments(
+                        createUrls(12, index -> pod.getOrigin() + "/a/" + index),
+                        new PodCredential.Dpop("token", key.toJSONObject())))
+                .hasOnlyElementsOfType(Fetched.class);
+
+        assertThat(getFetcher().getSigningNanos()).isPositive();
+        JWSVerifier verifier =
+                key instanceof ECKey ecKey ? new ECDSAVerifier(ecKey) : new RSASSAVerifier(key.toRSAKey());
+        for (Call call : pod.calls) {
+            JWSObject proof = parseProof(call);
+            assertThat(proof.getHeader().getAlgorithm()).isEqualTo(algorithm);
+            assertThat(proof.verify(verifier)).isTrue();
+            assertThat(proof.getPayload().toJSONObject()).containsEntry("htu", pod.getOrigin() + call.path());
+        }
+    }
+
+    @Test
+    void usesARenewedCredentialForOpenAndQueuedRequests() {
+        CompletableFuture<Void> renewed = new CompletableFuture<>();
+        TestServer pod = startServer(
+                Protocol.HTTP_2,
+                call -> renewed.thenRun(() ->
+                        call.sendStatus(call.headers().get("authorization").equals("Bearer fresh") ? 200 : 401)));
+        List<CompletableFuture<FetchResult>> results = startQuery(
+                createUrls(12, index -> pod.getOrigin() + "/a/" + index), new PodCredential.Bearer("expired"));
+        await().until(() -> !pod.calls.isEmpty());
+
+        sessions.get(0).updateCredential(new PodCredential.Bearer("fresh"));
+        renewed.complete(null);
+
+        assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(Fetched.class);
+    }
+
+    private static void assertRejected(FetchResult result, String expectedDetail) {
+        assertThat(result).isInstanceOfSatisfying(Missed.class, missed -> {
+            assertThat(missed.reason()).isEqualTo(Reason.CREDENTIAL_REJECTED);
+            assertThat(missed.httpStatus()).isZero();
+            assertThat(missed.detail()).contains(expectedDetail);
+        });
     }
 
     private TestServer startIssuer() {

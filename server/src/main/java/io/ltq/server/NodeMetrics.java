@@ -102,6 +102,11 @@ final class NodeMetrics implements AutoCloseable {
             addCounter(
                     counter.getMetricName(), counter.getDescription(), podFetcher, source -> source.getCount(counter));
         }
+        addCounter(
+                "ltq.fetch.signing.microseconds",
+                "Time spent on DPoP proofs with keys other than P-256",
+                podFetcher,
+                source -> source.getSigningNanos() / 1000);
         for (PeerCounter counter : PeerCounter.values()) {
             addCounter(
                     counter.getMetricName(),

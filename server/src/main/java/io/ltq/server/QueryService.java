@@ -73,7 +73,7 @@ final class QueryService implements AutoCloseable {
     void abandonQueries(String reason) {
         for (QueryHandle query : localQueries.listRunningQueries()) {
             LOG.atWarn()
-                    .addKeyValue("query_id", query.getAccepted().id())
+                    .addKeyValue("query_id", query.getIdPrefix())
                     .addKeyValue("reason", reason)
                     .log("Abandoning a query");
             query.abandonQuery();

@@ -1,6 +1,7 @@
 package io.ltq.server;
 
 import io.ltq.api.Access;
+import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
@@ -25,6 +26,7 @@ final class FakePods implements DocumentFetcher {
     static final int HUB_LINK_COUNT = 200_000;
 
     final List<FetchContext> contexts = new CopyOnWriteArrayList<>();
+    final List<PodCredential> updatedCredentials = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> heldDocumentReleased = new CompletableFuture<>();
 
     void releaseHeldDocument() {
@@ -48,6 +50,11 @@ final class FakePods implements DocumentFetcher {
             @Override
             public long getFaultDelayNanos() {
                 return 0;
+            }
+
+            @Override
+            public void updateCredential(PodCredential credential) {
+                updatedCredentials.add(credential);
             }
 
             @Override

@@ -46,12 +46,15 @@ public final class LtqClient {
 
     private final RetryingTransport transport;
     private final Supplier<@Nullable String> tokenSupplier;
+    private final @Nullable PodCredential ownerCredential;
     private final Consumer<ConnectionAttempt> observer;
 
     private LtqClient(
             RetryingTransport transport,
             Supplier<@Nullable String> tokenSupplier,
+            @Nullable PodCredential ownerCredential,
             Consumer<ConnectionAttempt> observer) {
+        this.ownerCredential = ownerCredential;
         this.transport = transport;
         this.tokenSupplier = tokenSupplier;
         this.observer = observer;
@@ -64,12 +67,17 @@ public final class LtqClient {
 
     /** Returns a client for another user that shares this client's connections. */
     public LtqClient withTokenSupplier(Supplier<@Nullable String> newTokenSupplier) {
-        return new LtqClient(transport, newTokenSupplier, observer);
+        return new LtqClient(transport, newTokenSupplier, null, observer);
+    }
+
+    /** Returns a client for the queries that were submitted without a token and with {@code podCredential}. */
+    public LtqClient withPodCredential(@Nullable PodCredential podCredential) {
+        return new LtqClient(transport, tokenSupplier, podCredential, observer);
     }
 
     /** Returns a client that shares this client's connections and reports each request on the calling thread. */
     public LtqClient withObserver(Consumer<ConnectionAttempt> newObserver) {
-        return new LtqClient(transport, tokenSupplier, newObserver);
+        return new LtqClient(transport, tokenSupplier, ownerCredential, newObserver);
     }
 
     /** Starts a query and returns once it is accepted. A submission that gets no answer is sent again. */
@@ -119,7 +127,7 @@ public final class LtqClient {
     /** Stops the traversal of a running query, which then ends as partial. */
     public void cancelQuery(String id) {
         transport.sendCall(
-                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, CallKind.JSON),
+                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, ownerCredential, CallKind.JSON),
                 observer,
                 (server, body) -> {
                     try (body) {
@@ -136,12 +144,15 @@ public final class LtqClient {
     }
 
     private EventConnection openConnection(CallKind kind, String method, String target, @Nullable Object body) {
-        return transport.sendCall(new Call(method, target, body, tokenSupplier, kind), observer, EventConnection::new);
+        return transport.sendCall(
+                new Call(method, target, body, tokenSupplier, ownerCredential, kind), observer, EventConnection::new);
     }
 
     private <T> T getJson(String target, Class<T> type) {
         return transport.sendCall(
-                new Call("GET", target, null, tokenSupplier, CallKind.JSON), observer, (server, body) -> {
+                new Call("GET", target, null, tokenSupplier, ownerCredential, CallKind.JSON),
+                observer,
+                (server, body) -> {
                     try (body) {
                         return Json.MAPPER.readValue(body.readAllBytes(), type);
                     }
@@ -222,7 +233,7 @@ public final class LtqClient {
                             .connectTimeout(silenceTimeout)
                             .build();
             ClientConfig config = new ClientConfig(responseTimeout, silenceTimeout, retryTimeout, busyTimeout);
-            return new LtqClient(new RetryingTransport(servers, config, client), tokenSupplier, attempt -> {});
+            return new LtqClient(new RetryingTransport(servers, config, client), tokenSupplier, null, attempt -> {});
         }
     }
 }

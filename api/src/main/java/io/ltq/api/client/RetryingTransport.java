@@ -1,9 +1,11 @@
 package io.ltq.api.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
+import io.ltq.api.PodCredential;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -29,6 +31,7 @@ final class RetryingTransport {
             String target,
             @Nullable Object body,
             Supplier<@Nullable String> tokenSupplier,
+            @Nullable PodCredential ownerCredential,
             CallKind kind) {}
 
     /** Selects the timeouts of a call. */
@@ -153,7 +156,8 @@ final class RetryingTransport {
         }
     }
 
-    private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout) {
+    private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout)
+            throws JsonProcessingException {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(server + call.target()))
                 .timeout(responseTimeout)
                 .header("Accept", call.kind() == CallKind.JSON ? "application/json" : "application/x-ndjson");
@@ -166,6 +170,14 @@ final class RetryingTransport {
                 throw new LtqException(
                         ErrorCode.INVALID_TOKEN, "the token contains characters that a header cannot carry");
             }
+        }
+        if (call.ownerCredential() != null) {
+            builder.header(
+                    PodCredential.HEADER_NAME,
+                    Json.MAPPER
+                            .writer()
+                            .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                            .writeValueAsString(call.ownerCredential()));
         }
         if (call.body() == null) {
             return builder.method(call.method(), BodyPublishers.noBody()).build();

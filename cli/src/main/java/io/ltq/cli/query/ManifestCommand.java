@@ -30,6 +30,9 @@ public final class ManifestCommand implements Callable<Integer> {
     private String id = "";
 
     @Mixin
+    private final CredentialOption credentialOption = new CredentialOption();
+
+    @Mixin
     private final ServerOptions serverOptions = new ServerOptions();
 
     @Option(
@@ -43,7 +46,10 @@ public final class ManifestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Manifest manifest = serverOptions.createClient().getManifest(id, outcome, urlPrefix);
+        Manifest manifest = serverOptions
+                .createClient()
+                .withPodCredential(credentialOption.readCredential())
+                .getManifest(id, outcome, urlPrefix);
         ObjectWriter writer =
                 Json.MAPPER.writerWithDefaultPrettyPrinter().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
         if (Terminal.isStandardOutput()) {

@@ -47,6 +47,9 @@ public final class QueryCommand implements Callable<Integer> {
     private final RequestOptions requestOptions = new RequestOptions();
 
     @Mixin
+    private final CredentialOption credentialOption = new CredentialOption();
+
+    @Mixin
     private final ServerOptions serverOptions = new ServerOptions();
 
     @Option(names = "--resume", paramLabel = "ID", description = "Read the results of an earlier query on --server.")
@@ -79,7 +82,7 @@ public final class QueryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        PodCredential credential = requestOptions.readCredential();
+        PodCredential credential = credentialOption.readCredential();
         return serverOptions.hasServers() || resumedId != null ? runOnCluster(credential) : runEmbedded(credential);
     }
 
@@ -96,7 +99,7 @@ public final class QueryCommand implements Callable<Integer> {
 
     private int runOnCluster(@Nullable PodCredential credential) {
         rejectFetchOptions();
-        LtqClient client = serverOptions.createClient();
+        LtqClient client = serverOptions.createClient().withPodCredential(credential);
         Function<String, String> explanationById =
                 id -> Objects.requireNonNullElse(client.getStatus(id).explanation(), "");
         if (resumedId != null) {

@@ -1,8 +1,5 @@
 package io.ltq.cli.query;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import io.ltq.api.Json;
-import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
@@ -10,7 +7,6 @@ import io.ltq.cli.TextFiles;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -81,12 +77,6 @@ final class RequestOptions {
             description = "The size of previews in ndjson output (default: " + QueryRequest.DEFAULT_PREVIEW_ROWS + ").")
     private @Nullable Integer previewRows;
 
-    @Option(
-            names = "--credential-file",
-            paramLabel = "FILE",
-            description = "A JSON file with a podCredential of type bearer, dpop or client_credentials.")
-    private @Nullable Path credentialFile;
-
     QueryRequest createRequest(@Nullable PodCredential credential) {
         // No line break follows, so that syntax errors keep their line numbers.
         String prologue = base == null ? "" : "BASE <" + base + "> ";
@@ -101,24 +91,6 @@ final class RequestOptions {
                 .setPreviewRows(previewRows)
                 .setPodCredential(credential)
                 .build();
-    }
-
-    @Nullable
-    PodCredential readCredential() {
-        if (credentialFile == null) {
-            return null;
-        }
-        String expectation =
-                credentialFile + " must hold a JSON object whose \"type\" is bearer, dpop or client_credentials";
-        try {
-            return Optional.ofNullable(Json.MAPPER.readValue(TextFiles.readText(credentialFile), PodCredential.class))
-                    .orElseThrow(() -> new IllegalArgumentException(expectation));
-        } catch (JsonProcessingException e) {
-            // Jackson's message may quote the secret.
-            throw e.getCause() instanceof LtqException invalidField
-                    ? invalidField
-                    : new IllegalArgumentException(expectation);
-        }
     }
 
     private String readQuery() {

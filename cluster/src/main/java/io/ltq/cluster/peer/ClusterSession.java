@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.api.PodCredential;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
@@ -24,7 +25,6 @@ final class ClusterSession implements FetchSession {
     private static final long MAX_NETWORK_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long id = NEXT_ID.getAndIncrement();
-    private final FetchContext context;
     private final FetchListener listener;
     private final RequestRouter router;
     private final TimeSource time;
@@ -36,6 +36,7 @@ final class ClusterSession implements FetchSession {
     /** Used only by the query's thread. */
     private final List<OpenRequest> unroutedRequests = new ArrayList<>();
 
+    private volatile FetchContext context;
     private volatile boolean closed;
     private volatile boolean poolDelayed;
     private volatile long extensionNanos;
@@ -84,6 +85,13 @@ final class ClusterSession implements FetchSession {
         extensionNanos = deadlineNanos - context.deadlineNanos();
         localSession.updateDeadline(deadlineNanos);
         senders.forEach(sender -> sender.updateDeadline(this, deadlineNanos));
+    }
+
+    @Override
+    public synchronized void updateCredential(PodCredential credential) {
+        context = context.withCredential(credential);
+        localSession.updateCredential(credential);
+        senders.forEach(sender -> sender.updateCredential(this, credential));
     }
 
     @Override

@@ -13,6 +13,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.USE_PREDICATES -> server.readPredicates(input);
             case Frames.REQUEST -> server.readRequest(input);
             case Frames.DEADLINE -> server.readDeadline(input);
+            case Frames.CREDENTIAL -> server.readCredential(input);
             case Frames.CLOSE_SESSION -> server.readCloseSession(input);
             case Frames.READ_BODY -> server.readChunkRequest(input);
             case Frames.RELEASE_BODY -> server.readBodyRelease(input);

@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.api.PodCredential;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
@@ -85,6 +86,10 @@ final class RequestSender {
 
     void updateDeadline(ClusterSession session, long deadlineNanos) {
         connection.sendMessage(output -> writeDeadline(output, session, deadlineNanos), false);
+    }
+
+    void updateCredential(ClusterSession session, PodCredential credential) {
+        connection.sendMessage(output -> writeCredential(output, session, credential), true);
     }
 
     void closeSession(ClusterSession session) {
@@ -260,6 +265,14 @@ final class RequestSender {
                     Frames.DEADLINE,
                     session.getId(),
                     deadlineNanos - context.time().getNanos());
+        }
+    }
+
+    private void writeCredential(ByteBuf output, ClusterSession session, PodCredential credential) {
+        if (announcedSessionIds.contains(session.getId())) {
+            int startIndex = Frames.beginFrame(output, Frames.CREDENTIAL);
+            Frames.writeJson(output.writeLong(session.getId()), credential);
+            Frames.endFrame(output, startIndex);
         }
     }
 

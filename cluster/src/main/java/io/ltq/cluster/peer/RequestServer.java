@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.api.PodCredential;
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.replay.ResultHistory;
 import io.ltq.cluster.peer.replay.RetainedSession;
@@ -93,6 +94,10 @@ final class RequestServer {
     void readDeadline(ByteBuf input) {
         ServedSession session = sessions.get(input.readLong());
         session.localSession.updateDeadline(context.time().getNanos() + input.readLong());
+    }
+
+    void readCredential(ByteBuf input) {
+        sessions.get(input.readLong()).localSession.updateCredential(Frames.readJson(input, PodCredential.class));
     }
 
     void readCloseSession(ByteBuf input) {

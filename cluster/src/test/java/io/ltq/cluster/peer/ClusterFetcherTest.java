@@ -239,6 +239,21 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void passesRenewedCredentialToOwnerBeforeAndAfterTheFirstRequest() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+        PodCredential second = new PodCredential.Bearer("second");
+        PodCredential third = new PodCredential.Bearer("third");
+
+        session.updateCredential(second);
+        sendRequest(session);
+        assertThat(ownerPods.takeRequest().context().credential()).isEqualTo(second);
+        session.updateCredential(third);
+
+        waitUntil(() -> ownerPods.updatedCredentials.contains(third));
+    }
+
+    @Test
     void passesExtendedDeadlineToOwner() throws Exception {
         startNodes(null);
         FetchSession session = openSession(60);

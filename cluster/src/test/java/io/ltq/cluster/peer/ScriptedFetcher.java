@@ -2,6 +2,7 @@ package io.ltq.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -34,6 +35,7 @@ final class ScriptedFetcher implements LocalFetcher {
     volatile long faultDelayNanos;
     volatile boolean poolDelayed;
     volatile long backlogCount;
+    final BlockingQueue<PodCredential> updatedCredentials = new LinkedBlockingQueue<>();
     final BlockingQueue<Long> deadlineExtensions = new LinkedBlockingQueue<>();
 
     Request takeRequest() throws InterruptedException {
@@ -82,6 +84,11 @@ final class ScriptedFetcher implements LocalFetcher {
             @Override
             public void updateDeadline(long deadlineNanos) {
                 deadlineExtensions.add(deadlineNanos - context.deadlineNanos());
+            }
+
+            @Override
+            public void updateCredential(PodCredential credential) {
+                updatedCredentials.add(credential);
             }
 
             @Override

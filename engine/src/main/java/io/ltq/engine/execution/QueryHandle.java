@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * reader needs no queue. Nothing is visible here before it is in the log, previews and progress aside.
  */
 public interface QueryHandle {
-    /** Returns the user who submitted the query, or null for an anonymous one. */
+    /** Returns the {@link Caller#user} to whom the query belongs, or null if its id alone grants access. */
     @Nullable
     String getUser();
 
@@ -25,6 +25,12 @@ public interface QueryHandle {
     boolean requiresPodCredential();
 
     QueryEvent.Accepted getAccepted();
+
+    /** Returns the start of the id, for logs: it identifies the query, but unlike the whole id it grants no access. */
+    default String getIdPrefix() {
+        String id = getAccepted().id();
+        return id.substring(0, id.length() / 3);
+    }
 
     /** Returns the number of rows so far. It is final once {@link #getTerminalEvent} has returned an event. */
     int getRowCount();

@@ -115,7 +115,7 @@ final class QueryRunner implements QueryState.Control {
             failQuery(e.getCode(), e.getDetail());
         } catch (RuntimeException | Error e) {
             LOGGER.atError()
-                    .addKeyValue("query_id", state.getAccepted().id())
+                    .addKeyValue("query_id", state.getIdPrefix())
                     .setCause(e)
                     .log("Query failed");
             failQuery(
@@ -205,7 +205,7 @@ final class QueryRunner implements QueryState.Control {
             releasePipeline();
         } catch (RuntimeException e) {
             LOGGER.atWarn()
-                    .addKeyValue("query_id", state.getAccepted().id())
+                    .addKeyValue("query_id", state.getIdPrefix())
                     .setCause(e)
                     .log("Cannot release the resources of a query");
         }

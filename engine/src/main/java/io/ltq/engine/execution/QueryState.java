@@ -249,7 +249,7 @@ final class QueryState implements QueryHandle {
                 listener.run();
             } catch (RuntimeException e) {
                 LOGGER.atWarn()
-                        .addKeyValue("query_id", header.accepted().id())
+                        .addKeyValue("query_id", getIdPrefix())
                         .setCause(e)
                         .log("A listener of a query failed");
             }

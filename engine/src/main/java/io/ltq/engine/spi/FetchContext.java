@@ -52,6 +52,18 @@ public record FetchContext(
                 queryHash);
     }
 
+    public FetchContext withCredential(PodCredential newCredential) {
+        return new FetchContext(
+                user,
+                newCredential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                predicates,
+                queryHash);
+    }
+
     public FetchContext withAcceptedAtNanos(long newAcceptedAtNanos) {
         return new FetchContext(
                 user,

@@ -1,5 +1,7 @@
 package io.ltq.engine.spi;
 
+import io.ltq.api.PodCredential;
+
 /** The requests of one query. One thread at a time calls it, and no method blocks. */
 public interface FetchSession extends AutoCloseable {
     /**
@@ -33,6 +35,12 @@ public interface FetchSession extends AutoCloseable {
 
     /** Replaces {@link FetchContext#deadlineNanos} after an extension, so that no request is shed for the earlier one. */
     default void updateDeadline(long deadlineNanos) {}
+
+    /**
+     * Replaces {@link FetchContext#credential} for the requests that have no result yet and all later ones. Any thread
+     * may call this method, also after {@link #close}.
+     */
+    default void updateCredential(PodCredential credential) {}
 
     /** Withdraws the open requests. Results already under way may still reach the listener. */
     @Override

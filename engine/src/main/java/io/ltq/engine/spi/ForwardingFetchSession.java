@@ -1,5 +1,7 @@
 package io.ltq.engine.spi;
 
+import io.ltq.api.PodCredential;
+
 /** Forwards every call to another session, so that a decorator overrides only what it changes. */
 public abstract class ForwardingFetchSession implements FetchSession {
     private final FetchSession delegate;
@@ -36,6 +38,11 @@ public abstract class ForwardingFetchSession implements FetchSession {
     @Override
     public void updateDeadline(long deadlineNanos) {
         delegate.updateDeadline(deadlineNanos);
+    }
+
+    @Override
+    public void updateCredential(PodCredential credential) {
+        delegate.updateCredential(credential);
     }
 
     @Override

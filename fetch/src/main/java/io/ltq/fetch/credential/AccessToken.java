@@ -1,22 +1,37 @@
 package io.ltq.fetch.credential;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.nimbusds.jose.util.Base64URL;
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.Sha256;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A token and, if it is bound to a key, the signer of its proofs. Immutable. */
+/** A token and, if it is bound to a key, the signer of its proofs or one proof that was signed ahead. Thread-safe. */
 public final class AccessToken {
+    /** Servers accept a proof for a minute or more. */
+    private static final long MAX_PROOF_AGE_NANOS = SECONDS.toNanos(30);
+
+    private record SignedProof(HeaderField field, long signedAtNanos, TimeSource time, AtomicBoolean isUsed) {
+        boolean tryUse() {
+            return !isUsed.getAndSet(true) && time.getNanos() - signedAtNanos < MAX_PROOF_AGE_NANOS;
+        }
+    }
+
     private final HeaderField authorization;
     private final List<HeaderField> bearerFields;
     private final @Nullable ProofSigner signer;
     private final @Nullable String tokenHash;
+    private final @Nullable SignedProof signedProof;
 
     AccessToken(String token, @Nullable ProofSigner signer) {
         this.signer = signer;
@@ -25,23 +40,66 @@ public final class AccessToken {
         tokenHash = signer == null
                 ? null
                 : Base64URL.encode(Sha256.computeHash(token.getBytes(US_ASCII))).toString();
+        signedProof = null;
     }
 
-    /** Returns the fields that authorize one GET of {@code url}. */
-    public List<HeaderField> createHeaderFields(DocumentUrl url) {
-        return signer == null ? bearerFields : List.of(authorization, signer.createProof("GET", url, tokenHash));
+    private AccessToken(AccessToken token, SignedProof signedProof) {
+        signer = token.signer;
+        authorization = token.authorization;
+        bearerFields = token.bearerFields;
+        tokenHash = token.tokenHash;
+        this.signedProof = signedProof;
+    }
+
+    /**
+     * Returns the fields that authorize one GET of {@code url}, or null if the proof was signed ahead and is used or too
+     * old. The caller then needs another token from {@link Credential#requestToken}.
+     */
+    public @Nullable List<HeaderField> createHeaderFields(DocumentUrl url) {
+        if (signer == null) {
+            return bearerFields;
+        }
+        if (signedProof == null) {
+            return List.of(authorization, signer.createProof("GET", url, tokenHash));
+        }
+        return signedProof.tryUse() ? List.of(authorization, signedProof.field()) : null;
     }
 
     public void prefetchValue(Prefetcher prefetcher) {
         authorization.prefetchValue(prefetcher);
     }
 
-    /** Remembers the response's DPoP nonce and returns whether the server asks to repeat the request with it. */
-    public boolean acceptNonce(DocumentUrl url, ResponseHead head) {
-        if (signer == null || !signer.storeNonce(url, head.getField(ResponseHead.Field.DPOP_NONCE))) {
+    /**
+     * Learns from the response to a request with {@code sentFields} what the server expects in a proof. Returns whether
+     * it is a 401 that the next proof may overcome.
+     */
+    public boolean acceptChallenge(DocumentUrl url, List<HeaderField> sentFields, ResponseHead head) {
+        if (signer == null) {
+            return false;
+        }
+        boolean hasNonce = signer.storeNonce(url, head.getField(ResponseHead.Field.DPOP_NONCE));
+        if (head.getStatus() != HttpResponseStatus.UNAUTHORIZED.code()) {
             return false;
         }
         String challenge = head.getField(ResponseHead.Field.WWW_AUTHENTICATE);
-        return challenge != null && challenge.contains(ProofSigner.NONCE_ERROR);
+        if (hasNonce && challenge != null && challenge.contains(ProofSigner.NONCE_ERROR)) {
+            return true;
+        }
+        return signer.switchSpelling(
+                url,
+                sentFields.stream()
+                        .filter(field -> field.getName() == HeaderField.Name.DPOP)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    boolean hasExpensiveProofs() {
+        return signer != null && !signer.isCheap();
+    }
+
+    /** Returns this token with a proof for one GET of {@code url}. */
+    AccessToken signProof(DocumentUrl url, TimeSource time) {
+        HeaderField proof = requireNonNull(signer).createProof("GET", url, tokenHash);
+        return new AccessToken(this, new SignedProof(proof, time.getNanos(), time, new AtomicBoolean()));
     }
 }

@@ -1,5 +1,9 @@
 package io.ltq.fetch.credential;
 
+import io.ltq.api.LtqException;
+import io.ltq.fetch.pod.DocumentUrl;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,9 +11,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bearerToken the one token of {@code tokenSource}, if that is a bearer token
  */
-public record Credential(CredentialScope scope, @Nullable AccessToken bearerToken, TokenSource tokenSource) {
+public record Credential(
+        CredentialScope scope, @Nullable AccessToken bearerToken, TokenSource tokenSource, SigningPool signingPool) {
     /** Returns whether its receiver could use it elsewhere, which restricts it to the bearer origins. */
     public boolean isReplayable() {
         return bearerToken != null;
+    }
+
+    /**
+     * Returns the token for one GET of {@code url}. The future is complete unless the issuer must be asked or the key is
+     * too expensive for an event loop. Call it before taking a permit, so that the wait delays no other user.
+     *
+     * @param user who is charged for an expensive signature
+     * @param isCancelled whether the token is no longer needed
+     */
+    public CompletableFuture<AccessToken> requestToken(DocumentUrl url, String user, BooleanSupplier isCancelled) {
+        CompletableFuture<AccessToken> issued = tokenSource.getToken();
+        // Only a key that the user brought can be expensive, and its token needs no request.
+        AccessToken token = issued.isDone() && !issued.isCompletedExceptionally() ? issued.join() : null;
+        return token != null && token.hasExpensiveProofs()
+                ? signingPool.signProof(token, url, user, isCancelled)
+                : issued;
+    }
+
+    /** Returns the cause of a failed {@link #requestToken}, which quotes no secret. */
+    public static String describeFailure(CompletableFuture<AccessToken> failed) {
+        Throwable failure = failed.handle((token, error) -> error).join();
+        return (failure instanceof LtqException ? failure : failure.getCause()) instanceof LtqException cause
+                ? cause.getDetail()
+                : "the credential yields no token";
     }
 }

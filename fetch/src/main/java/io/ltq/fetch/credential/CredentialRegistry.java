@@ -17,10 +17,12 @@ public final class CredentialRegistry {
     private final IssuerHttpClient issuerClient;
     private final TimeSource timeSource;
     private final Cache<CredentialScope, TokenSource> tokenSources;
+    private final SigningPool signingPool;
 
     public CredentialRegistry(IssuerHttpClient issuerClient, TimeSource timeSource) {
         this.issuerClient = issuerClient;
         this.timeSource = timeSource;
+        signingPool = SigningPool.create(timeSource);
         tokenSources = Caffeine.newBuilder()
                 .maximumSize(MAX_CREDENTIAL_COUNT)
                 .expireAfterAccess(RETENTION)
@@ -30,13 +32,14 @@ public final class CredentialRegistry {
     }
 
     /**
-     * Checks what can be checked without a request, so that a query can be refused before it is accepted.
+     * Checks what can be checked without a request, so that a query can be refused before it is accepted. It makes
+     * one signature, so it must not run on an event loop.
      *
      * @throws LtqException {@code invalid_request}, naming the field
      */
     public static void validateCredential(PodCredential credential) {
         if (credential instanceof PodCredential.Dpop dpop) {
-            ProofSigner.parseKey(dpop.privateJwk());
+            ProofKey.parseKey(dpop.privateJwk()).signBytes(new byte[1]);
         } else if (credential instanceof PodCredential.ClientCredentials client) {
             TokenEndpointClient.getDiscoveryUrl(client);
         }
@@ -47,18 +50,25 @@ public final class CredentialRegistry {
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
             AccessToken token = new AccessToken(bearer.token(), null);
-            return new Credential(scope, token, createFixedSource(token));
+            return new Credential(scope, token, createFixedSource(token), signingPool);
         }
         try {
-            return new Credential(scope, null, tokenSources.get(scope, key -> createBoundSource(credential)));
+            return new Credential(
+                    scope, null, tokenSources.get(scope, key -> createBoundSource(credential)), signingPool);
         } catch (LtqException e) {
-            return new Credential(scope, null, () -> CompletableFuture.failedFuture(e));
+            return new Credential(scope, null, () -> CompletableFuture.failedFuture(e), signingPool);
         }
+    }
+
+    /** Returns the time spent on signatures outside the event loops. */
+    public long getSigningNanos() {
+        return signingPool.getTotalNanos();
     }
 
     private TokenSource createBoundSource(PodCredential credential) {
         if (credential instanceof PodCredential.Dpop dpop) {
-            return createFixedSource(new AccessToken(dpop.token(), ProofSigner.parseKey(dpop.privateJwk())));
+            return createFixedSource(
+                    new AccessToken(dpop.token(), new ProofSigner(ProofKey.parseKey(dpop.privateJwk()))));
         }
         TokenEndpointClient endpoint =
                 new TokenEndpointClient((PodCredential.ClientCredentials) credential, issuerClient);

@@ -2,7 +2,10 @@ package io.ltq.fetch.credential;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.crypto.impl.ECDSA;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
 import io.ltq.fetch.http.Sha256;
+import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
@@ -19,15 +22,25 @@ final class Es256Signer {
 
     private Es256Signer() {}
 
-    /** Returns the JWS signature of {@code input}; {@code key} is on the curve P-256. */
-    static byte[] signBytes(PrivateKey key, byte[] input) throws JOSEException {
+    /** Converts {@code key}, which is on the curve P-256, to a form with which signing cannot fail. */
+    static PrivateKey importKey(ECKey key) throws JOSEException {
+        BigInteger scalar = key.getD().decodeToBigInteger();
+        if (scalar.signum() == 0
+                || scalar.compareTo(Curve.P_256.toECParameterSpec().getOrder()) >= 0) {
+            throw new JOSEException("d is not between 0 and the order of P-256");
+        }
+        return key.toECPrivateKey(NativeCrypto.findProvider().orElse(null));
+    }
+
+    /** Returns the JWS signature of {@code input}. */
+    static byte[] signBytes(PrivateKey key, byte[] input) {
         Signature signature = SIGNATURE.get();
         try {
             signature.initSign(key);
             signature.update(Sha256.computeHash(input));
             return ECDSA.transcodeSignatureToConcat(signature.sign(), SIGNATURE_BYTES);
-        } catch (GeneralSecurityException e) {
-            throw new JOSEException("Cannot sign with " + ALGORITHM, e);
+        } catch (GeneralSecurityException | JOSEException e) {
+            throw new IllegalStateException("Cannot sign with " + ALGORITHM, e);
         }
     }
 

@@ -4,7 +4,7 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.Provider;
 import java.util.Optional;
 
-/** The native JCA provider, which is several times faster at ES256 than the JDK's. It is not installed globally. */
+/** The native JCA provider, which is several times faster at ECDSA and RSA than the JDK's. It is not installed globally. */
 public final class NativeCrypto {
     private NativeCrypto() {}
 

@@ -1,130 +1,106 @@
 package io.ltq.fetch.credential;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSSigner;
-import com.nimbusds.jose.crypto.ECDSASigner;
-import com.nimbusds.jose.crypto.RSASSASigner;
-import com.nimbusds.jose.jwk.Curve;
-import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
-import io.ltq.api.ErrorCode;
-import io.ltq.api.LtqException;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.pod.DocumentUrl;
-import java.io.IOException;
-import java.security.Provider;
-import java.text.ParseException;
-import java.util.Base64;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Signs DPoP proofs (RFC 9449) with one key, and remembers each server's latest nonce. Thread-safe. */
+/**
+ * Creates DPoP proofs (RFC 9449) with one key, and remembers what each server expects in them: its latest nonce, and
+ * its spelling of {@code htu}. Thread-safe.
+ *
+ * <p>Most servers compare {@code htu} with the URL as requested. Community Solid Server compares it with the URL after
+ * {@code encodeURIComponent} on each path segment, and does not say so in its 401.
+ */
 final class ProofSigner {
     static final String NONCE_ERROR = "use_dpop_nonce";
 
-    private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");
-    private static final int MAX_NONCE_COUNT = 256;
-    private static final int MAX_NONCE_LENGTH = 512;
-    private static final Base64.Encoder BASE64_URL = Base64.getUrlEncoder().withoutPadding();
-    private static final ThreadLocal<ProofClaimsEncoder> CLAIMS_ENCODER =
-            ThreadLocal.withInitial(ProofClaimsEncoder::new);
+    private static final int MAX_ORIGIN_COUNT = 4096;
+    private static final Pattern NONCE = Pattern.compile("[!-~]{1,512}");
 
-    private interface SigningFunction {
-        byte[] signBytes(byte[] input) throws JOSEException;
+    /** The escapes that {@link URLEncoder} writes and {@code encodeURIComponent} does not. */
+    private static final Pattern NEEDLESS_ESCAPE = Pattern.compile("%(21|27|28|29|7E)");
+
+    private static final ThreadLocal<ProofEncoder> ENCODER = ThreadLocal.withInitial(ProofEncoder::new);
+
+    private final ProofKey key;
+    private final Map<String, String> noncesByOrigin = new ConcurrentHashMap<>();
+    private final Set<String> encodingOrigins = ConcurrentHashMap.newKeySet();
+
+    ProofSigner(ProofKey key) {
+        this.key = key;
     }
 
-    private final SigningFunction signer;
-    private final JWSHeader header;
-    private final String encodedHeader;
-    private final Cache<String, String> noncesByOrigin = Caffeine.newBuilder()
-            .maximumSize(MAX_NONCE_COUNT)
-            .executor(Runnable::run)
-            .build();
-
-    private ProofSigner(SigningFunction signer, JWSHeader header) {
-        this.signer = signer;
-        this.header = header;
-        encodedHeader = header.toBase64URL().toString();
-    }
-
-    /** Parses a private JWK. The library's message is withheld, since it may quote the key. */
-    static ProofSigner parseKey(Map<String, Object> privateJwk) {
-        try {
-            return createSigner(JWK.parse(privateJwk));
-        } catch (ParseException | JOSEException | RuntimeException e) {
-            throw new LtqException(
-                    ErrorCode.INVALID_REQUEST,
-                    "podCredential.privateJwk must be a private EC key, or a private RSA key of at least 2048 bits");
-        }
-    }
-
-    static ProofSigner generateKey() {
-        try {
-            return createSigner(new ECKeyGenerator(Curve.P_256).generate());
-        } catch (JOSEException e) {
-            throw new IllegalStateException("Cannot generate a P-256 key", e);
-        }
-    }
-
-    /** Returns a signer with the same key and its own nonces: an issuer's nonce is not valid at its origin's pods. */
-    ProofSigner copyKey() {
-        return new ProofSigner(signer, header);
+    boolean isCheap() {
+        return key.isCheap();
     }
 
     /** Returns a new proof; {@code tokenHash} is null in a request for a token. */
     HeaderField createProof(String method, DocumentUrl url, @Nullable String tokenHash) {
-        String nonce = noncesByOrigin.estimatedSize() == 0 ? null : noncesByOrigin.getIfPresent(url.getOrigin());
-        try {
-            byte[] claims = CLAIMS_ENCODER.get().encodeClaims(method, url, tokenHash, nonce);
-            String signingInput = encodedHeader + "." + BASE64_URL.encodeToString(claims);
-            byte[] signature = signer.signBytes(signingInput.getBytes(US_ASCII));
-            return new HeaderField(HeaderField.Name.DPOP, signingInput + "." + BASE64_URL.encodeToString(signature));
-        } catch (IOException | JOSEException e) {
-            throw new IllegalStateException("Cannot sign a DPoP proof with " + header.getAlgorithm(), e);
-        }
+        String nonce = noncesByOrigin.isEmpty() ? null : noncesByOrigin.get(url.getOrigin());
+        String claimedUrl = !encodingOrigins.isEmpty() && encodingOrigins.contains(url.getOrigin())
+                ? encodeSegments(url)
+                : url.getTextWithoutQuery();
+        return new HeaderField(
+                HeaderField.Name.DPOP, ENCODER.get().encodeProof(key, method, claimedUrl, tokenHash, nonce));
     }
 
     /** Stores {@code nonce} for the origin of {@code url} and returns whether it is usable. */
     boolean storeNonce(DocumentUrl url, @Nullable String nonce) {
-        if (nonce == null || nonce.length() > MAX_NONCE_LENGTH) {
+        if (nonce == null || !NONCE.matcher(nonce).matches()) {
             return false;
         }
+        limitSize(noncesByOrigin.keySet());
         noncesByOrigin.put(url.getOrigin(), nonce);
         return true;
     }
 
-    private static ProofSigner createSigner(JWK key) throws JOSEException {
-        JWSSigner signer;
-        JWSAlgorithm algorithm;
-        if (key instanceof ECKey ecKey) {
-            Provider provider = NativeCrypto.findProvider().orElse(null);
-            ECDSASigner ecSigner = new ECDSASigner(ecKey.toECPrivateKey(provider));
-            ecSigner.getJCAContext().setProvider(provider);
-            signer = ecSigner;
-            algorithm = ecSigner.supportedECDSAAlgorithm();
-        } else {
-            signer = new RSASSASigner(key.toRSAKey());
-            algorithm = key.getAlgorithm() == null
-                    ? JWSAlgorithm.RS256
-                    : JWSAlgorithm.parse(key.getAlgorithm().getName());
+    /** Selects the spelling that {@code rejectedProof} did not have. Returns false if {@code url} has only one. */
+    boolean switchSpelling(DocumentUrl url, HeaderField rejectedProof) {
+        String encodedUrl = encodeSegments(url);
+        if (encodedUrl.equals(url.getTextWithoutQuery())) {
+            return false;
         }
-        JWSHeader header = new JWSHeader.Builder(algorithm)
-                .type(PROOF_TYPE)
-                .jwk(key.toPublicJWK())
-                .build();
-        SigningFunction function = signer instanceof ECDSASigner ecSigner && algorithm.equals(JWSAlgorithm.ES256)
-                ? input -> Es256Signer.signBytes(ecSigner.getPrivateKey(), input)
-                : input -> signer.sign(header, input).decode();
-        // A key that parses but cannot sign fails here rather than in the scheduler.
-        function.signBytes(new byte[1]);
-        return new ProofSigner(function, header);
+        if (encodedUrl.equals(ProofEncoder.decodeUrl(rejectedProof.getValue()))) {
+            encodingOrigins.remove(url.getOrigin());
+        } else {
+            limitSize(encodingOrigins);
+            encodingOrigins.add(url.getOrigin());
+        }
+        return true;
+    }
+
+    /** A forgotten origin costs one more request. */
+    private static void limitSize(Set<String> origins) {
+        if (origins.size() >= MAX_ORIGIN_COUNT) {
+            origins.clear();
+        }
+    }
+
+    private static String encodeSegments(DocumentUrl url) {
+        String text = url.getTextWithoutQuery();
+        try {
+            return Arrays.stream(text.substring(url.pathStart()).split("/", -1))
+                    .map(ProofSigner::encodeSegment)
+                    .collect(Collectors.joining("/", url.getOrigin(), ""));
+        } catch (IllegalArgumentException malformedEscape) {
+            return text;
+        }
+    }
+
+    private static String encodeSegment(String segment) {
+        String encoded = URLEncoder.encode(URLDecoder.decode(segment.replace("+", "%2B"), UTF_8), UTF_8);
+        return NEEDLESS_ESCAPE
+                .matcher(encoded.replace("+", "%20"))
+                .replaceAll(escape -> URLDecoder.decode(escape.group(), UTF_8));
     }
 }

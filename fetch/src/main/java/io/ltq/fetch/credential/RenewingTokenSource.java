@@ -8,15 +8,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Holds an issued token and requests the next one before it expires, one request at a time. Thread-safe. */
+/**
+ * Holds an issued token and requests the next one before it expires, one request at a time. Until it expires or a pod
+ * rejects it, the token stays in use, also while the issuer is slow or failing. Thread-safe.
+ */
 final class RenewingTokenSource implements TokenSource {
     /** Keeps a refused credential, or a pod that answers 401 to every token, from flooding the issuer. */
     private static final long MIN_REQUEST_INTERVAL_NANOS = SECONDS.toNanos(2);
 
     private final Supplier<CompletableFuture<Grant>> issuer;
     private final TimeSource timeSource;
-    private @Nullable CompletableFuture<AccessToken> current;
-    private @Nullable AccessToken issuedToken;
+    private @Nullable CompletableFuture<AccessToken> latestRequest;
+    private @Nullable CompletableFuture<AccessToken> issuedToken;
+    private long expiresAtNanos;
     private long renewAtNanos;
     private long nextReplacementNanos;
 
@@ -28,18 +32,18 @@ final class RenewingTokenSource implements TokenSource {
 
     @Override
     public synchronized CompletableFuture<AccessToken> getToken() {
-        if (current == null || (current.isDone() && timeSource.getNanos() - renewAtNanos >= 0)) {
-            issuedToken = null;
-            current = issuer.get()
-                    .whenComplete((grant, error) -> recordGrant(grant))
+        long nowNanos = timeSource.getNanos();
+        if (latestRequest == null || (latestRequest.isDone() && nowNanos - renewAtNanos >= 0)) {
+            latestRequest = issuer.get()
+                    .whenComplete((grant, error) -> recordGrant(grant, nowNanos))
                     .thenApply(Grant::token);
         }
-        return current;
+        return issuedToken != null && nowNanos - expiresAtNanos < 0 ? issuedToken : latestRequest;
     }
 
     @Override
     public synchronized boolean replaceToken(AccessToken rejected) {
-        if (!rejected.equals(issuedToken)) {
+        if (issuedToken == null || !rejected.equals(issuedToken.join())) {
             return true;
         }
         long nowNanos = timeSource.getNanos();
@@ -48,13 +52,17 @@ final class RenewingTokenSource implements TokenSource {
         }
         nextReplacementNanos = nowNanos + MIN_REQUEST_INTERVAL_NANOS;
         issuedToken = null;
-        current = null;
+        renewAtNanos = nowNanos;
         return true;
     }
 
-    private synchronized void recordGrant(@Nullable Grant grant) {
-        issuedToken = grant == null ? null : grant.token();
-        renewAtNanos =
-                timeSource.getNanos() + (grant == null ? MIN_REQUEST_INTERVAL_NANOS : grant.lifetimeNanos() / 4 * 3);
+    private synchronized void recordGrant(@Nullable Grant grant, long requestedAtNanos) {
+        if (grant == null) {
+            renewAtNanos = timeSource.getNanos() + MIN_REQUEST_INTERVAL_NANOS;
+        } else {
+            issuedToken = CompletableFuture.completedFuture(grant.token());
+            expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();
+            renewAtNanos = requestedAtNanos + grant.lifetimeNanos() / 4 * 3;
+        }
     }
 }

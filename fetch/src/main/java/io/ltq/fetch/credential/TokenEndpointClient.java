@@ -42,8 +42,11 @@ final class TokenEndpointClient {
     private final IssuerHttpClient client;
     private final DocumentUrl discoveryUrl;
     private final HeaderField clientAuthorization;
-    private final ProofSigner issuerSigner = ProofSigner.generateKey();
-    private final ProofSigner podSigner = issuerSigner.copyKey();
+    private final ProofKey key = ProofKey.generateKey();
+    private final ProofSigner issuerSigner = new ProofSigner(key);
+
+    /** An issuer's nonce is not valid at its origin's pods. */
+    private final ProofSigner podSigner = new ProofSigner(key);
 
     TokenEndpointClient(PodCredential.ClientCredentials credentials, IssuerHttpClient client) {
         this.client = client;
@@ -70,10 +73,8 @@ final class TokenEndpointClient {
                 .thenApply(TokenEndpointClient::readTokenEndpoint)
                 .thenCompose(endpoint -> postGrant(endpoint, true))
                 .thenApply(this::readGrant)
-                .whenComplete((grant, error) -> {
-                    if (error != null) {
-                        logFailure(requireNonNullElse(error.getCause(), error));
-                    }
+                .exceptionally(error -> {
+                    throw reportFailure(requireNonNullElse(error.getCause(), error));
                 });
     }
 
@@ -119,10 +120,12 @@ final class TokenEndpointClient {
         }
     }
 
-    private void logFailure(Throwable error) {
+    private LtqException reportFailure(Throwable error) {
         String cause = error instanceof GrantException
                 ? error.getMessage()
                 : error.getClass().getSimpleName();
         LOG.info("No token from issuer {}: {}", discoveryUrl.getOrigin(), cause);
+        return new LtqException(
+                ErrorCode.INVALID_TOKEN, "no token from issuer " + discoveryUrl.getOrigin() + ": " + cause);
     }
 }

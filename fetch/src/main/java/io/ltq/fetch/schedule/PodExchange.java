@@ -40,12 +40,12 @@ final class PodExchange implements Exchange {
     private @Nullable ResponseHead documentHead;
     private UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
 
-    PodExchange(PodScheduler scheduler, PodRequest request) {
+    PodExchange(PodScheduler scheduler, PodRequest request, List<HeaderField> credentialFields) {
         this.scheduler = scheduler;
         this.request = request;
         pod = request.pod;
         startNanos = scheduler.clock.getNanos();
-        List<HeaderField> fields = request.token == null ? List.of() : request.token.createHeaderFields(request.url);
+        List<HeaderField> fields = credentialFields;
         String validator = request.revalidated == null ? null : request.revalidated.findValidator();
         if (validator != null) {
             fields = new ArrayList<>(fields);
@@ -191,7 +191,7 @@ final class PodExchange implements Exchange {
         answered = true;
         pod.recordResponse(
                 scheduler.clock.getNanos() - startNanos, latestArrivalNanos - startNanos, scheduler.clock.getNanos());
-        boolean retried = scheduler.retries.tryRetryResponse(request, head);
+        boolean retried = scheduler.retries.tryRetryResponse(request, headerFields, head);
         scheduler.discovery.inspectResponse(request, head);
         if (retried) {
             return false;

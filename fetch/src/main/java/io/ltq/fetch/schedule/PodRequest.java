@@ -86,6 +86,16 @@ final class PodRequest {
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
+    /** Returns whether the session of a waiter has got another credential since the request was made. */
+    boolean hasOutdatedCredential() {
+        for (Waiter waiter = firstWaiter; credential != null && waiter != null; waiter = waiter.next) {
+            if (!requireNonNull(waiter.requester.credential).scope().equals(scope)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns a second request for the same document, without waiters of its own. */
     PodRequest createHedge() {
         PodRequest hedge = new PodRequest(pod, requireNonNull(firstWaiter), token, stored);

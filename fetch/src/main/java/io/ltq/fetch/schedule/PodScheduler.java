@@ -68,6 +68,12 @@ public final class PodScheduler {
     }
 
     public void submitWaiter(Waiter waiter) {
+        CompletableFuture<AccessToken> pendingToken = waiter.pendingToken;
+        waiter.pendingToken = null;
+        // A token must stay with the credential whose scope its response gets.
+        if (pendingToken == null) {
+            waiter.updateCredential();
+        }
         Credential credential = waiter.credential;
         if (waiter.requester.isClosed()) {
             outcomes.discardWaiter(waiter);
@@ -80,8 +86,12 @@ public final class PodScheduler {
             admitWaiter(waiter, null);
         } else if (credential.bearerToken() != null) {
             admitWaiter(waiter, credential.bearerToken());
+        } else if (pendingToken != null) {
+            submitWithToken(waiter, pendingToken);
         } else {
-            submitWithToken(waiter, credential.tokenSource().getToken());
+            submitWithToken(
+                    waiter,
+                    credential.requestToken(waiter.url, waiter.requester.context.user(), waiter.requester::isClosed));
         }
     }
 
@@ -112,9 +122,11 @@ public final class PodScheduler {
 
     private void submitWithToken(Waiter waiter, CompletableFuture<AccessToken> token) {
         if (!token.isDone()) {
+            waiter.pendingToken = token;
             token.whenComplete((issued, error) -> host.resubmitWaiter(waiter));
         } else if (token.isCompletedExceptionally()) {
-            outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.CREDENTIAL_REJECTED, 0));
+            outcomes.completeWaiter(
+                    waiter, new FetchResult.Missed(Reason.CREDENTIAL_REJECTED, 0, Credential.describeFailure(token)));
         } else {
             admitWaiter(waiter, token.join());
         }

@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.schedule.PodRequest.State;
+import java.util.List;
 
 /** Assigns a pod's permits to its requests, and queues those that must wait. Confined to the scheduler's event loop. */
 final class RequestDispatcher {
@@ -50,7 +52,15 @@ final class RequestDispatcher {
     }
 
     void sendRequest(PodRequest request) {
-        PodExchange exchange = new PodExchange(scheduler, request);
+        List<HeaderField> credentialFields =
+                request.token == null ? List.of() : request.token.createHeaderFields(request.url);
+        if (credentialFields == null) {
+            if (request.hedgedRequest == null) {
+                scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            }
+            return;
+        }
+        PodExchange exchange = new PodExchange(scheduler, request, credentialFields);
         request.pod.limiter.reservePermit();
         request.pod.lastSendNanos = clock.getNanos();
         request.state = State.RESERVED;

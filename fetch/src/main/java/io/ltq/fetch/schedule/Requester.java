@@ -20,7 +20,7 @@ public final class Requester {
     final long id = LAST_ID.incrementAndGet();
 
     final FetchContext context;
-    final @Nullable Credential credential;
+    volatile @Nullable Credential credential;
     final FetchListener listener;
     final @Nullable IntConsumer returnListener;
 
@@ -43,6 +43,10 @@ public final class Requester {
         this.listener = listener;
         this.returnListener = returnListener;
         deadlineNanos = context.deadlineNanos();
+    }
+
+    public void setCredential(Credential credential) {
+        this.credential = credential;
     }
 
     public void setDeadlineNanos(long deadlineNanos) {

@@ -8,10 +8,12 @@ import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.http.Failure;
+import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Decides which responses and failures lead to another request, and obeys a pod's request to pause. */
@@ -35,10 +37,10 @@ final class RetryPolicy {
     }
 
     /** If {@code head} asks for the request to be repeated, ends it, retries its waiters and returns true. */
-    boolean tryRetryResponse(PodRequest request, ResponseHead head) {
+    boolean tryRetryResponse(PodRequest request, List<HeaderField> sentFields, ResponseHead head) {
         int status = head.getStatus();
-        boolean nonceRequired = request.token != null && request.token.acceptNonce(request.url, head);
-        if (status == UNAUTHORIZED && (nonceRequired || tryReplaceToken(request))) {
+        boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
+        if (status == UNAUTHORIZED && (isChallenge || request.hasOutdatedCredential() || tryReplaceToken(request))) {
             retryWaiters(request, Reason.CREDENTIAL_REJECTED, status);
             return true;
         }

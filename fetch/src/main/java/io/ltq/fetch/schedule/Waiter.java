@@ -3,11 +3,13 @@ package io.ltq.fetch.schedule;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One session's demand for one document. It belongs to one event loop at a time. */
@@ -25,7 +27,11 @@ public final class Waiter {
     @Nullable
     Credential credential;
     /** The scope of {@link #credential}. */
-    CredentialScope scope;
+    CredentialScope scope = CredentialScope.ANONYMOUS;
+
+    /** The token for which it has been waiting. */
+    @Nullable
+    CompletableFuture<AccessToken> pendingToken;
 
     /** The next waiter of the same {@link PodRequest}. */
     @Nullable
@@ -99,6 +105,12 @@ public final class Waiter {
     private void locatePod(PodLocator currentLocator) {
         locator = currentLocator;
         location = currentLocator.locatePod(url);
+        pendingToken = null;
+        updateCredential();
+    }
+
+    /** Adopts the session's current credential. */
+    void updateCredential() {
         Credential offered = requester.credential;
         credential =
                 offered != null && (!offered.isReplayable() || location.rules().acceptsBearer()) ? offered : null;

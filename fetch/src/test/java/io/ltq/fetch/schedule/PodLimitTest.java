@@ -132,8 +132,8 @@ class PodLimitTest {
         pods.requestDocuments("alice", "/pod/", 2);
         pods.runFor(1);
         Pod pod = pods.scheduler.pods.getOrCreatePod(SimulatedPods.ORIGIN + "/pod", 0);
-        Exchange first = new PodExchange(pods.scheduler, pod.queue.removeNext());
-        Exchange second = new PodExchange(pods.scheduler, pod.queue.removeNext());
+        Exchange first = new PodExchange(pods.scheduler, pod.queue.removeNext(), List.of());
+        Exchange second = new PodExchange(pods.scheduler, pod.queue.removeNext(), List.of());
         pods.permitCount = 10;
 
         assertThat(first.beginWrite(null)).isEqualTo(Exchange.WriteDecision.WRITE);

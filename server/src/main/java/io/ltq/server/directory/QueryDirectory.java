@@ -60,7 +60,11 @@ public final class QueryDirectory {
         if (!isOwnedBy(local.query(), lookup.identity())) {
             return CompletableFuture.failedFuture(createNotFound());
         }
-        if (local.query().getTerminalEvent() != null || !(lookup.intent() instanceof QueryIntent.Read)) {
+        if (lookup.intent() instanceof QueryIntent.Resume resume) {
+            return launcher.renewCredential(local.query(), lookup.identity(), resume)
+                    .thenApply(unused -> local);
+        }
+        if (local.query().getTerminalEvent() != null || lookup.intent() instanceof QueryIntent.Cancel) {
             return CompletableFuture.completedFuture(local);
         }
         // An executor learns of a takeover only at its next append. Until then it would call an ended query running.
@@ -124,11 +128,12 @@ public final class QueryDirectory {
     }
 
     private static boolean isOwnedBy(QueryHandle query, Identity identity) {
-        return Objects.equals(query.getUser(), identity.user());
+        return Objects.equals(query.getUser(), identity.owner());
     }
 
     private static LtqException createNotFound() {
         return new LtqException(
-                ErrorCode.QUERY_NOT_FOUND, "the query id is unknown, past retention or belongs to another user");
+                ErrorCode.QUERY_NOT_FOUND,
+                "the query id is unknown, past retention or belongs to another user or podCredential");
     }
 }

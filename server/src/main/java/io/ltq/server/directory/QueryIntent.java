@@ -8,7 +8,7 @@ public sealed interface QueryIntent {
     /** Leaves it interrupted. */
     record Read() implements QueryIntent {}
 
-    /** Takes it over, with {@code podCredential} or else the caller's own token toward pods. */
+    /** Takes it over, or renews a running query's credential, with {@code podCredential} or else the caller's token. */
     record Resume(@Nullable PodCredential podCredential) implements QueryIntent {}
 
     /** Takes it over and ends it without a fetch. */

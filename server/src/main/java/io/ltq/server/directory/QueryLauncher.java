@@ -12,8 +12,10 @@ import io.ltq.engine.execution.QueryHandle;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.auth.Identity;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class QueryLauncher {
     private final LocalQueries localQueries;
     private final QueryRecorder recorder;
     private final Executor workers;
+    private final Map<QueryHandle, CredentialUpdater> credentialUpdaters = new ConcurrentHashMap<>();
 
     /** Queries are compiled and their logs decoded on {@code workers}. */
     public QueryLauncher(
@@ -57,12 +60,13 @@ public final class QueryLauncher {
     public CompletableFuture<QueryHandle> startQuery(
             QueryRequest request, Identity identity, AdmissionController.Permit permit) {
         Caller caller = createCaller(identity, request.podCredential());
+        CredentialUpdater updater = new CredentialUpdater(caller.credential());
         CompletableFuture<QueryHandle> start = prepareQuery(request)
                 .thenCompose(prepared -> cluster.logStore()
                         .createLog()
-                        .thenCompose(log -> engine.withSessionDecorator(permit::regulateSession)
+                        .thenCompose(log -> decorateEngine(permit, updater)
                                 .startQuery(prepared, log.queryId(), caller, log.log())));
-        return registerQuery(start, permit, "submission");
+        return registerQuery(start, permit, updater, "submission");
     }
 
     /** Claims an interrupted query of {@code identity} from {@code writer}, and resumes or cancels it. */
@@ -87,23 +91,50 @@ public final class QueryLauncher {
             continuation =
                     (regulatedEngine, log) -> regulatedEngine.cancelInterruptedQuery(log.earlierRecords(), log.log());
         }
+        CredentialUpdater updater = new CredentialUpdater(null);
         String queryId = interrupted.getAccepted().id();
         CompletableFuture<QueryLogStore.WritableLog> claim = cluster.logStore().claimLog(queryId, writer);
         AdmissionController.Permit permit = admission.admitResumedQuery(
                 Objects.requireNonNullElse(identity.user(), queryId), interrupted.getRequest());
-        CompletableFuture<QueryHandle> start = claim.thenComposeAsync(
-                log -> continuation.apply(engine.withSessionDecorator(permit::regulateSession), log), workers);
-        return registerQuery(start, permit, "takeover");
+        CompletableFuture<QueryHandle> start =
+                claim.thenComposeAsync(log -> continuation.apply(decorateEngine(permit, updater), log), workers);
+        return registerQuery(start, permit, updater, "takeover");
+    }
+
+    /** Gives {@code query}, if it runs here, the credential that a takeover by this resume would give it. */
+    CompletableFuture<Void> renewCredential(QueryHandle query, Identity identity, QueryIntent.Resume resume) {
+        CredentialUpdater updater = credentialUpdaters.get(query);
+        PodCredential credential = query.requiresPodCredential()
+                ? resume.podCredential()
+                : createCaller(identity, resume.podCredential()).credential();
+        if (updater == null || credential == null || updater.hasCredential(credential)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.runAsync(
+                () -> {
+                    validateCredential(credential);
+                    updater.updateCredential(credential);
+                },
+                workers);
+    }
+
+    private QueryEngine decorateEngine(AdmissionController.Permit permit, CredentialUpdater updater) {
+        return engine.withSessionDecorator(session -> permit.regulateSession(updater.attachSession(session)));
     }
 
     private CompletableFuture<QueryHandle> registerQuery(
-            CompletableFuture<QueryHandle> start, AdmissionController.Permit permit, String cause) {
+            CompletableFuture<QueryHandle> start,
+            AdmissionController.Permit permit,
+            CredentialUpdater updater,
+            String cause) {
         return start.whenComplete((query, failure) -> {
             if (failure != null) {
                 permit.releaseUnused();
                 return;
             }
             permit.trackQuery(query);
+            credentialUpdaters.put(query, updater);
+            query.getStopFuture().thenRun(() -> credentialUpdaters.remove(query));
             recorder.recordStart(query, cause);
             localQueries.addRunningQuery(new QueryLocation.Local(
                     query, cluster.membership().getSelf().nodeId()));
@@ -117,6 +148,7 @@ public final class QueryLauncher {
     }
 
     private static Caller createCaller(Identity identity, @Nullable PodCredential podCredential) {
-        return new Caller(identity.user(), podCredential != null ? podCredential : identity.token());
+        return new Caller(
+                identity.bindTo(podCredential).owner(), podCredential != null ? podCredential : identity.token());
     }
 }

@@ -27,7 +27,7 @@ public final class QueryRecorder {
     void recordStart(QueryHandle query, String cause) {
         registry.counter("ltq.queries.started", "cause", cause).increment();
         LOG.atDebug()
-                .addKeyValue("query_id", query.getAccepted().id())
+                .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("cause", cause)
                 .log("Query started");
         long startedAtNanos = System.nanoTime();
@@ -41,14 +41,14 @@ public final class QueryRecorder {
             outcome = end.status().getWireName();
         } else if (query.getTerminalEvent() instanceof QueryEvent.Failure failure) {
             LOG.atWarn()
-                    .addKeyValue("query_id", query.getAccepted().id())
+                    .addKeyValue("query_id", query.getIdPrefix())
                     .addKeyValue("code", failure.code().getWireName())
                     .log("Query failed");
         }
         registry.counter(STOPPED_COUNTER, "outcome", outcome).increment();
         registry.timer("ltq.query.duration").record(duration);
         LOG.atInfo()
-                .addKeyValue("query_id", query.getAccepted().id())
+                .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("outcome", outcome)
                 .addKeyValue("cause", cause)
                 .addKeyValue("row_count", query.getRowCount())

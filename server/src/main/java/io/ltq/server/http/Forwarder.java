@@ -1,5 +1,6 @@
 package io.ltq.server.http;
 
+import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
@@ -29,7 +30,7 @@ public final class Forwarder {
     private static final int KEEP_ALIVE_SECONDS = 120;
 
     private static final List<String> REQUEST_HEADERS =
-            List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID");
+            List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID", PodCredential.HEADER_NAME);
 
     private final HttpClient client;
     private final Membership membership;

@@ -24,7 +24,11 @@ public final class Problems {
         if (Failures.unwrapFailure(failure) instanceof LtqException expected) {
             problem = expected;
         } else {
-            LOG.error("Request failed: method={} path={}", request.method(), request.path(), failure);
+            LOG.error(
+                    "Request failed: method={} path={}",
+                    request.method(),
+                    request.path().replaceFirst("(/v1/queries/[^/]{0,16})[^/]*", "$1"),
+                    failure);
             problem = new LtqException(
                     ErrorCode.INTERNAL_ERROR, "the request failed unexpectedly; the node's log has the cause");
         }

@@ -14,6 +14,7 @@ import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
+import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.Parameters;
 import io.ltq.server.http.ResponsePump;
 import io.vertx.core.Future;
@@ -145,13 +146,21 @@ public final class QueryEndpoints {
             Identity identity,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
+        Identity owner = bindIdentity(identity, call, intent);
         return call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> {
             Future<QueryLocation> lookup =
-                    call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), identity, intent));
+                    call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), owner, intent));
             return lookup.compose(location -> location instanceof QueryLocation.Remote remote
                     ? forwardCall(call, remote.member())
                     : responder.apply((QueryLocation.Local) location));
         });
+    }
+
+    /** The header wins, so that a resume can replace the credential to which the query belongs. */
+    private static Identity bindIdentity(Identity identity, ApiCall call, QueryIntent intent) {
+        String header = call.getRequest().getHeader(PodCredential.HEADER_NAME);
+        return identity.bindTo(header == null ? null : JsonBodies.decodeObject(header, PodCredential.class))
+                .bindTo(intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null);
     }
 
     private Future<Void> forwardCall(ApiCall call, Member writer) {

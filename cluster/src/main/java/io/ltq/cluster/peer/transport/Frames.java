@@ -72,6 +72,9 @@ public final class Frames {
     /** To the owner: session id, nanoseconds until its extended deadline. */
     public static final byte DEADLINE = 18;
 
+    /** To the owner: session id, the credential that replaces the session's. */
+    public static final byte CREDENTIAL = 40;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */

@@ -1,0 +1,58 @@
+package io.ltq.fetch.credential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.fetch.credential.TokenEndpointClient.Grant;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RenewingTokenSourceTest {
+    private final ManualClock clock = new ManualClock();
+    private final List<CompletableFuture<Grant>> requests = new ArrayList<>();
+    private final TokenSource source = new RenewingTokenSource(this::recordRequest, clock);
+
+    @Test
+    void keepsAValidTokenWhileItsRenewalIsSlowOrFails() {
+        source.getToken();
+        AccessToken first = grantToken(0);
+        clock.advanceTime(Duration.ofSeconds(80));
+
+        assertThat(source.getToken()).isCompletedWithValue(first);
+        requests.get(1).completeExceptionally(new IOException("status 503"));
+        assertThat(source.getToken()).isCompletedWithValue(first);
+        assertThat(requests).hasSize(2);
+
+        clock.advanceTime(Duration.ofSeconds(2));
+        assertThat(source.getToken()).isCompletedWithValue(first);
+        AccessToken second = grantToken(2);
+        assertThat(source.getToken()).isCompletedWithValue(second);
+    }
+
+    @Test
+    void neverReturnsAnExpiredToken() {
+        source.getToken();
+        grantToken(0);
+        clock.advanceTime(Duration.ofSeconds(100));
+
+        assertThat(source.getToken()).isNotDone();
+        requests.get(1).completeExceptionally(new IOException("status 503"));
+        assertThat(source.getToken()).isCompletedExceptionally();
+    }
+
+    private CompletableFuture<Grant> recordRequest() {
+        CompletableFuture<Grant> request = new CompletableFuture<>();
+        requests.add(request);
+        return request;
+    }
+
+    private AccessToken grantToken(int requestIndex) {
+        AccessToken token = new AccessToken("token-" + requestIndex, null);
+        requests.get(requestIndex)
+                .complete(new Grant(token, Duration.ofSeconds(100).toNanos()));
+        return token;
+    }
+}
