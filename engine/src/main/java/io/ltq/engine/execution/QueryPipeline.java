@@ -1,18 +1,24 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.IncompletePattern;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.CompiledRule;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestWriter;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.jena.shared.PrefixMapping;
 
 /**
  * Moves one query's data from traversal through evaluation to the log, in bounded rounds. It holds all of the query's
@@ -119,6 +125,9 @@ final class QueryPipeline {
         if (hasEvaluatorWork) {
             evaluationDeadline.checkDeadline(isCancelled, evaluator.getStepCount(), traversal.getStepCount());
         }
+        if (!context.committer().hasStartedRequiredCommit()) {
+            commitRequiredDocuments();
+        }
         if (context.committer().isCommitting()) {
             return true;
         }
@@ -126,7 +135,9 @@ final class QueryPipeline {
             startTraversal();
         }
         boolean hasUnsentRequests = phase == Phase.TRAVERSING && controlTraversal(isCancelled);
-        if (phase == Phase.TRAVERSING && previews.updatePreview(!hasEvaluatorWork)) {
+        if (phase == Phase.TRAVERSING
+                && context.committer().areRequiredDocumentsDurable()
+                && previews.updatePreview(!hasEvaluatorWork)) {
             // Most previews are declined or small, and need no slice of their own.
             runEvaluator();
             previews.updatePreview(!hasEvaluatorWork);
@@ -136,7 +147,7 @@ final class QueryPipeline {
             evaluator.closeInput();
             hasEvaluatorWork = true;
         }
-        if (context.committer().getPendingBytes() > 0) {
+        if (context.committer().getPendingBytes() > 0 && context.committer().hasStartedRequiredCommit()) {
             commitRows();
         }
         pacer.paceResponses(shouldDeferResponses());
@@ -171,7 +182,7 @@ final class QueryPipeline {
                         .filter(seed -> !documents.isSeedRead(seed))
                         .toList(),
                 evaluator.listUnmatchedPatterns(),
-                List.of());
+                isComplete ? List.of() : listIncompletePatterns());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
@@ -211,6 +222,27 @@ final class QueryPipeline {
         timings.finishActivity(isPreview ? QueryTimings.Activity.PREVIEWS : QueryTimings.Activity.EVALUATION);
     }
 
+    private void commitRequiredDocuments() {
+        IntCollection documentIndexes = traversal.findRequiredDocuments();
+        if (documentIndexes != null) {
+            context.committer().startRequiredCommit(documentIndexes, traversal);
+        }
+    }
+
+    private List<IncompletePattern> listIncompletePatterns() {
+        CompiledRule rule = context.query().getRule();
+        PrefixMapping prefixes = context.query().getPlan().getSyntax().getPrefixMapping();
+        int[] counts = traversal
+                .getDocuments()
+                .getLosses()
+                .countDocuments(rule.patterns().size(), rule::getRemainingPatterns, document -> true);
+        return IntStream.range(0, counts.length)
+                .filter(index -> counts[index] > 0)
+                .mapToObj(index -> new IncompletePattern(
+                        PatternFormatter.formatPattern(rule.patterns().get(index), prefixes), counts[index]))
+                .toList();
+    }
+
     private void commitRows() {
         if (!hasFoundRow) {
             hasFoundRow = true;
@@ -235,7 +267,7 @@ final class QueryPipeline {
 
     /** Stops fetching or sends a batch of requests. Returns whether more requests may be ready. */
     private boolean controlTraversal(boolean isCancelled) {
-        if (evaluator.isSatisfied()) {
+        if (evaluator.isSatisfied() && context.committer().hasStartedRequiredCommit()) {
             stopFetching(Reason.LIMIT_REACHED);
         } else if (isCancelled) {
             stopFetching(Reason.CANCELLED);

@@ -11,6 +11,7 @@ import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -30,6 +31,8 @@ final class ResultCommitter implements RowSink {
     /** With only one, rows would wait for the previous group commit and then for their own. See journal/row-latency.md. */
     private static final int MAX_OUTSTANDING_APPENDS = 4;
 
+    private static final int UNKNOWN_COUNT = Integer.MAX_VALUE;
+
     /** An outstanding append, after which the log has {@code rowCount} rows. */
     private record Append(CompletableFuture<Void> future, int rowCount) {}
 
@@ -44,7 +47,11 @@ final class ResultCommitter implements RowSink {
     private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
     private RecordWriter writer;
     private boolean isCommitting;
-    private boolean hasDurableRecord;
+    private int durableAppendCount;
+
+    /** The number of appends up to the one that pins the required documents. */
+    private int requiredAppendCount = UNKNOWN_COUNT;
+
     private boolean hasFailed;
 
     /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append completes. */
@@ -67,11 +74,7 @@ final class ResultCommitter implements RowSink {
         state.getRows().addRow(rank, terms, dictionary);
         writer.writeRow(rank, terms, sortKey);
         for (int position = 0; position < documentIndexes.size(); position++) {
-            int documentIndex = documentIndexes.getInt(position);
-            if (!supportingDocuments.get(documentIndex)) {
-                supportingDocuments.set(documentIndex);
-                unpinnedDocuments.add(documentIndex);
-            }
+            addSupportingDocument(documentIndexes.getInt(position));
         }
     }
 
@@ -87,6 +90,25 @@ final class ResultCommitter implements RowSink {
         unpinnedDocuments.clear();
         isCommitting = true;
         continueCommit();
+    }
+
+    /** Starts to commit the required documents, ahead of all rows or together with the first. */
+    void startRequiredCommit(IntCollection documentIndexes, Traversal traversal) {
+        if (documentIndexes.isEmpty()) {
+            requiredAppendCount = 0;
+            return;
+        }
+        documentIndexes.forEach((int documentIndex) -> addSupportingDocument(documentIndex));
+        requiredAppendCount = durableAppendCount + appends.size() + 1;
+        startCommit(traversal);
+    }
+
+    boolean hasStartedRequiredCommit() {
+        return requiredAppendCount != UNKNOWN_COUNT;
+    }
+
+    boolean areRequiredDocumentsDurable() {
+        return durableAppendCount >= requiredAppendCount;
     }
 
     /** Encodes a bounded part of the commit's pins, and appends the record after the last. */
@@ -126,14 +148,14 @@ final class ResultCommitter implements RowSink {
             Append append = appends.remove();
             hasFailed = append.future().isCompletedExceptionally();
             if (!hasFailed) {
-                hasDurableRecord = true;
+                durableAppendCount++;
                 state.publishRowCount(append.rowCount());
             }
         }
     }
 
     boolean hasDurableRecord() {
-        return hasDurableRecord;
+        return durableAppendCount > 0;
     }
 
     /** Returns whether rows may be appended now. */
@@ -152,6 +174,13 @@ final class ResultCommitter implements RowSink {
 
     int getPendingBytes() {
         return writer.getPendingBytes();
+    }
+
+    private void addSupportingDocument(int documentIndex) {
+        if (!supportingDocuments.get(documentIndex)) {
+            supportingDocuments.set(documentIndex);
+            unpinnedDocuments.add(documentIndex);
+        }
     }
 
     private void appendRecord(int rowCount) {

@@ -34,7 +34,8 @@ final class AutomatonBuilder {
     /** A step along one of {@code predicates} or, if {@code isNegated}, along any other predicate. */
     private record Step(List<Node> predicates, boolean isNegated, boolean isInverse, int target) {}
 
-    private record State(List<Step> steps, IntList epsilonTargets) {}
+    /** {@code patterns} are the indexes of the triple patterns that are looked up in the document of a term in this state. */
+    private record State(List<Step> steps, IntList epsilonTargets, BitSet patterns) {}
 
     /** The steps of the states in an epsilon closure, and whether a term in it is fetched. */
     private record Closure(Set<Step> steps, boolean isFetched) {}
@@ -48,7 +49,7 @@ final class AutomatonBuilder {
 
     int addState() {
         requireAtMost(states.size() + 1, PathAutomaton.MAX_STATES, "states");
-        states.add(new State(new ArrayList<>(), new IntArrayList()));
+        states.add(new State(new ArrayList<>(), new IntArrayList(), new BitSet()));
         return states.size() - 1;
     }
 
@@ -60,6 +61,15 @@ final class AutomatonBuilder {
     /** Returns whether the terms in {@code state} are reachable. Requires that all steps have been added. */
     boolean isFetched(int state) {
         return getClosure(state).isFetched();
+    }
+
+    /** Declares that the triple pattern {@code patternIndex} is looked up in the documents of the terms in {@code state}. */
+    void addPattern(int state, int patternIndex) {
+        states.get(state).patterns().set(patternIndex);
+    }
+
+    int getStateCount() {
+        return states.size();
     }
 
     void addStart(String seed, int state) {
@@ -132,7 +142,12 @@ final class AutomatonBuilder {
             profileStates.set(state, !numbering.stepsByNumber.get(state).isEmpty());
         }
         return new PathAutomaton(
-                List.copyOf(predicateIndexes.keySet()), transitionsByState, builtStarts, profileStates, description);
+                List.copyOf(predicateIndexes.keySet()),
+                transitionsByState,
+                builtStarts,
+                profileStates,
+                numbering.patternsByNumber,
+                description);
     }
 
     /** Assigns the numbers of the built automaton's states. */
@@ -140,11 +155,36 @@ final class AutomatonBuilder {
         final List<Set<Step>> stepsByNumber = new ArrayList<>();
         final Map<Set<Step>, Integer> numbersBySteps = new HashMap<>();
 
+        final List<BitSet> patternsByNumber = new ArrayList<>();
+        final BitSet numberedStates = new BitSet();
+
         int numberState(int state) {
-            return numbersBySteps.computeIfAbsent(getClosure(state).steps(), steps -> {
+            int number = numbersBySteps.computeIfAbsent(getClosure(state).steps(), steps -> {
                 stepsByNumber.add(steps);
+                patternsByNumber.add(new BitSet());
                 return stepsByNumber.size() - 1;
             });
+            if (!numberedStates.get(state)) {
+                numberedStates.set(state);
+                collectPatterns(state, patternsByNumber.get(number));
+            }
+            return number;
+        }
+    }
+
+    /** Adds the patterns of {@code start} and of every state that it leads to. */
+    private void collectPatterns(int start, BitSet patterns) {
+        BitSet visitedStates = new BitSet();
+        IntArrayList stack = IntArrayList.of(start);
+        while (!stack.isEmpty()) {
+            int index = stack.popInt();
+            if (!visitedStates.get(index)) {
+                visitedStates.set(index);
+                State state = states.get(index);
+                patterns.or(state.patterns());
+                state.steps().forEach(step -> stack.push(step.target()));
+                stack.addAll(state.epsilonTargets());
+            }
         }
     }
 

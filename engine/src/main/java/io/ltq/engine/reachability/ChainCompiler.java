@@ -1,5 +1,7 @@
 package io.ltq.engine.reachability;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.shared.PrefixMapping;
@@ -32,6 +35,7 @@ final class ChainCompiler {
     private final AutomatonBuilder builder = new AutomatonBuilder();
     private final Map<ChainEnd, Integer> statesByChainEnd = new HashMap<>();
     private final Map<Node, BitSet> patternsByTerm = new HashMap<>();
+    private final Map<TriplePath, Integer> indexesByPattern = new HashMap<>();
     private final List<Link> links = new ArrayList<>();
     private final QueryPatterns query;
     private final List<TriplePath> patterns;
@@ -44,6 +48,7 @@ final class ChainCompiler {
         this.prefixes = prefixes;
         for (int index = 0; index < patterns.size(); index++) {
             TriplePath pattern = patterns.get(index);
+            indexesByPattern.put(pattern, index);
             if (!pattern.getSubject().isVariable() || !pattern.getSubject().equals(pattern.getObject())) {
                 getIncidentPatterns(pattern.getSubject()).set(index);
                 getIncidentPatterns(pattern.getObject()).set(index);
@@ -82,6 +87,9 @@ final class ChainCompiler {
             statesByChainEnd.put(chainEnd, state);
             if (query.isGraphName(term)) {
                 builder.markFetched(state);
+                for (TriplePath pattern : query.getGraphPatterns(term)) {
+                    builder.addPattern(state, requireNonNull(indexesByPattern.get(pattern)));
+                }
             }
             addContinuations(term, state, chainEnd.usablePatterns());
         }
@@ -107,11 +115,15 @@ final class ChainCompiler {
 
     private void addPattern(TriplePath pattern, boolean isInverse, int source, int target) {
         links.add(new Link(pattern, isInverse, target));
+        int firstInnerState = builder.getStateCount();
         if (pattern.isTriple() && pattern.getPredicate().isVariable()) {
             builder.addWildcardStep(isInverse, source, target);
         } else {
             builder.addPath(pattern.getPath(), isInverse, source, target);
         }
+        int index = requireNonNull(indexesByPattern.get(pattern));
+        builder.addPattern(source, index);
+        IntStream.range(firstInnerState, builder.getStateCount()).forEach(state -> builder.addPattern(state, index));
     }
 
     /** Names each variable that is fetched, with the pattern that finds it, nearest to a seed first. */

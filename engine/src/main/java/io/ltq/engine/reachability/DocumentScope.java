@@ -13,6 +13,9 @@ public final class DocumentScope {
     private static final byte[] HTTP = "http://".getBytes(UTF_8);
     private static final byte[] HTTPS = "https://".getBytes(UTF_8);
 
+    /** Contains every URL. */
+    public static final DocumentScope UNRESTRICTED = new DocumentScope(null);
+
     private final byte[][] prefixes;
 
     DocumentScope(@Nullable List<String> within) {

@@ -31,6 +31,7 @@ public final class PathAutomaton implements LinkRule {
     private final List<List<Transition>> transitionsByState;
     private final List<Start> starts;
     private final BitSet profileStates;
+    private final List<BitSet> patternsByState;
     private final List<String> description;
 
     PathAutomaton(
@@ -38,11 +39,13 @@ public final class PathAutomaton implements LinkRule {
             List<List<Transition>> transitionsByState,
             List<Start> starts,
             BitSet profileStates,
+            List<BitSet> patternsByState,
             List<String> description) {
         this.predicates = List.copyOf(predicates);
         this.transitionsByState = List.copyOf(transitionsByState);
         this.starts = List.copyOf(starts);
         this.profileStates = profileStates;
+        this.patternsByState = List.copyOf(patternsByState);
         this.description = List.copyOf(description);
     }
 
@@ -74,6 +77,11 @@ public final class PathAutomaton implements LinkRule {
 
     public List<Start> getStarts() {
         return starts;
+    }
+
+    /** Returns the indexes of the query's patterns that chains look up from {@code state} on. They must not be modified. */
+    BitSet getRemainingPatterns(int state) {
+        return patternsByState.get(state);
     }
 
     /** Returns whether a step from a term in {@code state} also looks in the term's extended profile. */

@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ import org.apache.jena.sparql.syntax.ElementWalker;
 final class QueryPatterns extends ElementVisitorBase {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
     private final Map<Node, Set<Var>> variablesByValue = new LinkedHashMap<>();
-    private final Set<Node> graphNames = new HashSet<>();
+    private final Map<Node, Set<TriplePath>> patternsByGraphName = new HashMap<>();
 
     QueryPatterns(Query query) {
         visitQuery(query);
@@ -47,7 +48,12 @@ final class QueryPatterns extends ElementVisitorBase {
 
     /** Returns whether {@code term} follows GRAPH. */
     boolean isGraphName(Node term) {
-        return graphNames.contains(term);
+        return patternsByGraphName.containsKey(term);
+    }
+
+    /** Returns the patterns in the groups that follow GRAPH and {@code term}. */
+    Set<TriplePath> getGraphPatterns(Node term) {
+        return patternsByGraphName.getOrDefault(term, Set.of());
     }
 
     /** Returns the terms in subject or object position or in VALUES; classes only if requested. */
@@ -77,7 +83,14 @@ final class QueryPatterns extends ElementVisitorBase {
 
     @Override
     public void visit(ElementNamedGraph graph) {
-        graphNames.add(graph.getGraphNameNode());
+        Set<TriplePath> graphPatterns =
+                patternsByGraphName.computeIfAbsent(graph.getGraphNameNode(), unused -> new HashSet<>());
+        ElementWalker.walk(graph.getElement(), new ElementVisitorBase() {
+            @Override
+            public void visit(ElementPathBlock block) {
+                block.patternElts().forEachRemaining(graphPatterns::add);
+            }
+        });
     }
 
     @Override

@@ -45,7 +45,10 @@ public final class RuleCompiler {
         validateRule(reachability);
         LinkRule links = switch (requireNonNull(reachability.rule())) {
             case PATH ->
-                compilePath(parsePath(requireNonNull(reachability.path()), query), seeds, query.getPrefixMapping());
+                compilePath(
+                        parsePath("reachability.path", requireNonNull(reachability.path()), query),
+                        seeds,
+                        query.getPrefixMapping());
             case QUERY -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
             case DEMAND -> throw new LtqException(ErrorCode.INVALID_REQUEST, "rule \"demand\" is not supported yet");
             case MATCH -> PatternRule.compileMatch(patterns);
@@ -53,7 +56,11 @@ public final class RuleCompiler {
             case ALL -> PatternRule.compileAll();
             case NONE -> PatternRule.compileNone();
         };
-        return new CompiledRule(seeds, reachability, links, new DocumentScope(reachability.within()));
+        PathAutomaton required = request.required() == null
+                ? new AutomatonBuilder().buildAutomaton(false, List.of())
+                : compilePath(parsePath("required", request.required(), query), seeds, query.getPrefixMapping());
+        return new CompiledRule(
+                seeds, reachability, links, new DocumentScope(reachability.within()), required, patterns.getPatterns());
     }
 
     private static List<String> selectSeeds(@Nullable List<String> requested, Query query, QueryPatterns patterns) {
@@ -109,8 +116,7 @@ public final class RuleCompiler {
         }
     }
 
-    private static Path parsePath(String text, Query query) {
-        String field = "reachability.path";
+    private static Path parsePath(String field, String text, Query query) {
         requireAtMost(field, text.length(), MAX_PATH_CHARACTERS, "characters");
         requireAtMost(field, countCharacters(text, "/|"), MAX_PATH_OPERATORS, "'/' and '|' characters");
         requireAtMost(field, countCharacters(text, "("), MAX_PATH_PARENTHESES, "pairs of parentheses");

@@ -72,15 +72,21 @@ public final class RecordWriter {
         return output.getSize();
     }
 
+    /** Returns the record so far, which may have no item. */
     public byte[] takeRecord() {
+        startRecord();
         outcomeCodec = new OutcomeCodec();
         return output.takeBytes();
     }
 
-    private void startItem(int tag) {
+    private void startRecord() {
         if (output.getSize() == 0) {
             output.writeUnsigned(RecordFormat.VERSION);
         }
+    }
+
+    private void startItem(int tag) {
+        startRecord();
         output.writeUnsigned(tag);
     }
 

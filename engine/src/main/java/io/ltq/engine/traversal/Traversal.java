@@ -12,6 +12,7 @@ import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.PinnedDocument;
+import io.ltq.engine.traversal.graph.RequiredDocuments;
 import io.ltq.engine.traversal.graph.TripleQueue;
 import io.ltq.engine.traversal.loading.DocumentLoader;
 import io.ltq.engine.traversal.loading.LoadListener;
@@ -20,6 +21,7 @@ import io.ltq.engine.traversal.loading.TripleProjection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +46,8 @@ public final class Traversal {
     private final Frontier frontier;
     private final DocumentTable documents;
     private final LinkExtractor extractor;
+    private final RequiredFirstQueue requiredFirst;
+    private final RequiredDocuments required;
     private final DocumentLoader loader;
     private final RequestPrioritizer prioritizer;
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
@@ -74,12 +78,15 @@ public final class Traversal {
         this.evaluator = evaluator;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
         frontier = plan.createFrontier();
+        requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         prioritizer = new RequestPrioritizer(evaluator);
         documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
         plan.rule().seeds().forEach(documents::addSeed);
         extractor = LinkExtractor.create(plan.rule().links(), dictionary, documents);
+        required = new RequiredDocuments(plan.rule().required(), dictionary, documents, requiredFirst::releaseDocument);
         Set<TripleSelector> selectors = new LinkedHashSet<>(evaluator.getSelectors());
         selectors.addAll(extractor.getSelectors());
+        selectors.addAll(required.getSelectors());
         TripleProjection projection = new TripleProjection(dictionary, selectors);
         loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, new RequestCloser());
     }
@@ -95,6 +102,9 @@ public final class Traversal {
         while (stepCount < stepBudget && hasWork()) {
             if (!isProcessingDocument()) {
                 stepCount += settleNextDocument();
+            }
+            if (required.hasWork()) {
+                stepCount += runRequiredSteps(stepBudget);
             }
             stepCount += extractor.runSteps(stepBudget) + unevaluatedTriples.drainTriples(stepBudget);
         }
@@ -161,6 +171,11 @@ public final class Traversal {
         Derivations.pinDerivation(document, sink);
     }
 
+    /** Returns the indexes of the required documents once the evaluator has them all, and null until then. */
+    public @Nullable IntCollection findRequiredDocuments() {
+        return required.isSettled() && unevaluatedTriples.isEmpty() ? required.getIndexes() : null;
+    }
+
     public DocumentTable getDocuments() {
         return documents;
     }
@@ -180,7 +195,10 @@ public final class Traversal {
     }
 
     public long getRetainedBytes() {
-        return documents.getRetainedBytes() + extractor.getRetainedBytes() + loader.getRetainedBytes();
+        return documents.getRetainedBytes()
+                + extractor.getRetainedBytes()
+                + required.getRetainedBytes()
+                + loader.getRetainedBytes();
     }
 
     /** Releases the fetch session and the expansion permit. */
@@ -189,12 +207,22 @@ public final class Traversal {
         loader.releasePermit();
     }
 
+    private int runRequiredSteps(int stepBudget) {
+        int stepCount = required.runSteps(stepBudget);
+        if (required.isSettled()) {
+            requiredFirst.releaseAllDocuments();
+        }
+        return stepCount;
+    }
+
     private boolean openNextRequest() {
         Document document = frontier.openRequest();
         if (document == null) {
             return false;
         }
-        FetchPriority priority = prioritizer.choosePriority(document);
+        FetchPriority priority = required.getIndexes().contains(document.getIndex())
+                ? FetchPriority.URGENT
+                : prioritizer.choosePriority(document);
         if (priority == FetchPriority.BACKGROUND) {
             unsentBackgroundDocuments.add(document);
         } else {
@@ -208,7 +236,7 @@ public final class Traversal {
     }
 
     private boolean isProcessingDocument() {
-        return extractor.hasWork() || !unevaluatedTriples.isEmpty();
+        return extractor.hasWork() || required.hasWork() || !unevaluatedTriples.isEmpty();
     }
 
     private boolean hasDocumentsToSkip() {
@@ -230,7 +258,7 @@ public final class Traversal {
         if (pinnedByUrlTerm.containsKey(document.getUrlTerm())) {
             restorableDocuments.add(document);
         } else {
-            frontier.addDocument(document);
+            requiredFirst.addDocument(document);
         }
     }
 
@@ -246,11 +274,13 @@ public final class Traversal {
             DocumentOutcome outcome =
                     loader.isRequested(document.getIndex()) ? outcomes.requested() : outcomes.unrequested();
             documents.settleDocument(document, outcome, IntArrays.EMPTY_ARRAY);
+            required.onDocumentSettled(document);
         }
     }
 
     private void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
         documents.settleDocument(document, outcome, triples);
+        required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);
         if (outcome instanceof DocumentOutcome.Read) {
             evaluator.addDocument(document.getIndex(), document.getUrlTerm());

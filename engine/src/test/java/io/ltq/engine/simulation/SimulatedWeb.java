@@ -136,6 +136,9 @@ public final class SimulatedWeb implements DocumentFetcher {
                 scheduler.getEpochMillis(),
                 0,
                 0);
+        if (fetched.isAnonymousCopy()) {
+            return document.asAnonymousCopy();
+        }
         return requestedPaths.size() % 2 == 0
                 ? document
                 : document.projectTriples(url, context.predicates(), blockWriter);

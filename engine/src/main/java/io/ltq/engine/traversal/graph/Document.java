@@ -35,6 +35,9 @@ public final class Document {
     /** A term that the walk of {@link #discoveringVisit} found and whose extended profile is reachable, or NONE. */
     int profileSubject;
 
+    /** See {@link PatternLosses}. */
+    short firstState = PatternLosses.NO_STATE;
+
     boolean hasProfileLinks;
     boolean isSupplier;
     boolean isPinned;

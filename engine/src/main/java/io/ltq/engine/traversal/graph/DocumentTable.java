@@ -31,6 +31,7 @@ public final class DocumentTable {
     private final DocumentScope scope;
     private final Consumer<Document> discoveryListener;
     private final List<Document> documents = new ArrayList<>();
+    private final PatternLosses losses = new PatternLosses(documents);
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
     private final ContentArena contents = new ContentArena();
@@ -131,8 +132,15 @@ public final class DocumentTable {
         return counts;
     }
 
+    public PatternLosses getLosses() {
+        return losses;
+    }
+
     public long getRetainedBytes() {
-        return contentBytes + (long) DOCUMENT_BYTES * documents.size() + 4L * documentsByUrlTerm.length;
+        return contentBytes
+                + losses.getRetainedBytes()
+                + (long) DOCUMENT_BYTES * documents.size()
+                + 4L * documentsByUrlTerm.length;
     }
 
     private boolean addRedirect(Document source, String location) {
@@ -152,7 +160,8 @@ public final class DocumentTable {
         return true;
     }
 
-    private @Nullable Document findDocument(int urlTerm) {
+    @Nullable
+    Document findDocument(int urlTerm) {
         return urlTerm < documentsByUrlTerm.length ? documentsByUrlTerm[urlTerm] : null;
     }
 

@@ -67,7 +67,9 @@ final class PathLinkExtractor implements LinkExtractor {
         visitedTermsByState = new BitSet[automaton.getStateCount()];
         Arrays.setAll(visitedTermsByState, state -> new BitSet());
         for (PathAutomaton.Start start : automaton.getStarts()) {
-            addVisit(dictionary.internIri(start.seed()), start.state(), documents.addSeed(start.seed()), null);
+            Document document = documents.addSeed(start.seed());
+            documents.getLosses().recordState(document, start.state());
+            addVisit(dictionary.internIri(start.seed()), start.state(), document, null);
         }
     }
 
@@ -160,6 +162,7 @@ final class PathLinkExtractor implements LinkExtractor {
         if (ownDocument == null) {
             return;
         }
+        documents.getLosses().recordState(ownDocument, state);
         if (hasTransitions && ownDocument != origin.document) {
             addVisit(term, state, ownDocument, origin.visit);
         } else if (automaton.usesExtendedProfile(state)) {
@@ -178,6 +181,8 @@ final class PathLinkExtractor implements LinkExtractor {
         if (profile != null) {
             Visit visit = new Visit(origin.visit.term, origin.visit.state, profile, origin.visit);
             visit.isInProfile = true;
+            int state = visit.state == PROFILE_STATE ? origin.visit.document.firstState : visit.state;
+            documents.getLosses().recordState(profile, state);
             visitBytes += VISIT_BYTES;
             startVisit(visit);
         }

@@ -1,0 +1,168 @@
+package io.ltq.engine.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.engine.record.RecordReader;
+import io.ltq.engine.simulation.SimulatedLog;
+import io.ltq.engine.simulation.SimulatedScheduler;
+import io.ltq.engine.simulation.SimulatedWeb;
+import io.ltq.engine.simulation.Simulation;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RequiredDocumentsTest {
+    private static final String NAMES = "SELECT ?name { <me> :follows ?f . ?f :name ?name }";
+    private static final String FEED =
+            "SELECT ?name { <me> :follows ?f . ?f :name ?name FILTER NOT EXISTS { <me> :blockList [ :blocks ?f ] } }";
+    private static final int BLOCK_LIST_DELAY_MILLIS = 1_000;
+
+    private final Simulation simulation = new Simulation();
+    private final SimulatedWeb web = simulation.getWeb();
+    private final SimulatedScheduler scheduler = simulation.getScheduler();
+    private final SimulatedLog log = simulation.createLog();
+
+    RequiredDocumentsTest() {
+        web.putTurtle("me", "<me> :follows <ann>, <troll>, <slow> ; :blockList <blocks> .");
+        web.putTurtle("ann", "<ann> :name 'Ann' .");
+        web.putTurtle("troll", "<troll> :name 'Troll' .");
+        web.putTurtle("blocks", "<blocks> :blocks <troll> .");
+        web.setDelayMillis(
+                path -> Map.of("blocks", BLOCK_LIST_DELAY_MILLIS, "slow", 2_500).getOrDefault(path, 10));
+    }
+
+    @Test
+    void previewsOnlyAfterRequiredDocumentsAreLogged() {
+        log.setLatencyMillis(200);
+        QueryHandle query = simulation.startQuery(createRequest(FEED), log);
+
+        scheduler.runUntil(() -> query.getPreview() != null);
+
+        assertThat(query.getPreview().rows())
+                .extracting(row -> row.get("name").value())
+                .containsExactly("Ann");
+        assertThat(RecordReader.readRecords(log.getRecords()).pinnedDocuments()).hasSize(2);
+        assertThat(web.listRequestedPaths(FetchPriority.URGENT)).contains("blocks");
+    }
+
+    @Test
+    void fetchesOtherDocumentsMeanwhileButHoldsTheirRows() {
+        QueryHandle query = simulation.startQuery(createRequest(NAMES), log);
+
+        scheduler.runUntil(() -> query.getRowCount() > 0);
+
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(10 + BLOCK_LIST_DELAY_MILLIS + 3);
+        assertThat(query.getRowCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Reachability.Rule.class,
+            names = {"PATH", "DEMAND"},
+            mode = EnumSource.Mode.EXCLUDE)
+    void readsPathUnderEveryRule(Reachability.Rule rule) {
+        web.putResponse("blocks", SimulatedWeb.createRedirect("moved"));
+        web.putTurtle("moved", "<blocks> :next <page2> .");
+
+        QueryHandle query = runQuery(
+                createRequest(NAMES).setRequired(":blockList/:next*").setReachability(Reachability.ofRule(rule)));
+
+        assertThat(Simulation.summarizeManifest(query))
+                .containsAllEntriesOf(Map.of("blocks", "redirected", "moved", "read", "page2", "absent"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUnavailableResponses")
+    void failsWithoutAnyRow(FetchResult response, String expectedCause) {
+        web.putResponse("blocks", response);
+
+        assertUnavailable(runQuery(createRequest(NAMES)), "blocks is unavailable: " + expectedCause);
+    }
+
+    static Stream<Arguments> listUnavailableResponses() {
+        FetchResult.Fetched fetched = (FetchResult.Fetched) SimulatedWeb.createTurtle("");
+        return Stream.of(
+                arguments(new FetchResult.Missed(Reason.TIMEOUT, 0), "failed, timeout"),
+                arguments(new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0), "skipped, pod_rate_limit"),
+                arguments(new FetchResult.Denied(403), "denied, HTTP 403"),
+                arguments(new FetchResult.NotRdf("text/plain"), "not_rdf, text/plain"),
+                arguments(SimulatedWeb.createTurtle("<a"), "failed, parse_error"),
+                arguments(fetched.asAnonymousCopy(), "read, anonymous_copy"));
+    }
+
+    @Test
+    void failsAtDeadline() {
+        assertUnavailable(runQuery(createRequest(NAMES).setTimeoutMs(500)), "blocks is unavailable: skipped, deadline");
+    }
+
+    @Test
+    void failsIfWithinExcludesDocument() {
+        Reachability rule = new Reachability(Reachability.Rule.QUERY, null, List.of(SimulatedWeb.ORIGIN + "ann"));
+        assertUnavailable(runQuery(createRequest(NAMES).setReachability(rule)), "outside reachability.within");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LIMIT 1, 50000", "LIMIT 0, 50000", "'', 2"})
+    void readsRequiredDocumentsDespiteLimitOrBudget(String modifier, int maxDocuments) {
+        QueryHandle query = runQuery(createRequest(NAMES + modifier).setMaxDocuments(maxDocuments));
+
+        assertThat(Simulation.summarizeManifest(query)).containsEntry("blocks", "read");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false, 2", "1, true, 1", "2, false, 1"})
+    void keepsLoggedVersionAfterTakeover(int crashIndex, boolean isRecordDurable, int expectedRequestCount) {
+        log.setCrash(crashIndex, isRecordDurable);
+        simulation.awaitResult(simulation.startQuery(createRequest(FEED), log).getStopFuture());
+
+        QueryHandle resumed = simulation.resumeQuery(log.createSuccessor());
+        scheduler.runUntil(() -> resumed.getPreview() != null);
+        assertThat(resumed.getPreview().rows()).hasSize(1);
+        simulation.awaitResult(resumed.getStopFuture());
+
+        assertThat(Simulation.getEnd(resumed).rowCount()).isOne();
+        assertThat(web.getRequestedPaths()).filteredOn("blocks"::equals).hasSize(expectedRequestCount);
+    }
+
+    @Test
+    void refusesMalformedPath() {
+        assertThatThrownBy(() -> simulation
+                        .getEngine()
+                        .prepareQuery(
+                                createRequest(NAMES).setRequired("ex:list").build()))
+                .hasMessageStartingWith("required is not a SPARQL property path: line 1, column 1");
+    }
+
+    private static QueryRequest.Builder createRequest(String query) {
+        return Simulation.createRequest(query).setRequired(":blockList");
+    }
+
+    private QueryHandle runQuery(QueryRequest.Builder request) {
+        QueryHandle query = simulation.startQuery(request, log);
+        simulation.awaitResult(query.getStopFuture());
+        return query;
+    }
+
+    private static void assertUnavailable(QueryHandle query, String expectedDetail) {
+        assertThat(query.getTerminalEvent()).isInstanceOfSatisfying(QueryEvent.Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE);
+            assertThat(failure.detail()).contains(expectedDetail);
+        });
+        assertThat(query.getRowCount()).isZero();
+    }
+}
