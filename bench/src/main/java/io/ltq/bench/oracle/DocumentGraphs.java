@@ -45,12 +45,26 @@ public final class DocumentGraphs {
 
     /** Returns the triples of {@code url} after redirects; none if that document was not read. */
     Graph getGraph(String url) {
+        return graphs.getOrDefault(resolveRedirects(url), Graph.emptyGraph);
+    }
+
+    String resolveRedirects(String url) {
         String target = url;
         Set<String> visitedUrls = new HashSet<>();
         while (visitedUrls.add(target)) {
             target = redirects.getOrDefault(target, target);
         }
-        return graphs.getOrDefault(target, Graph.emptyGraph);
+        return target;
+    }
+
+    /** Returns what a query would have if it had fetched only {@code urls}. */
+    DocumentGraphs selectDocuments(Set<String> urls) {
+        DocumentGraphs selection = new DocumentGraphs(url -> null);
+        selection.graphs.putAll(graphs);
+        selection.graphs.keySet().retainAll(urls);
+        selection.redirects.putAll(redirects);
+        selection.redirects.keySet().retainAll(urls);
+        return selection;
     }
 
     /** Returns the RDF merge as the default graph, and each document as a named graph under its URL. */

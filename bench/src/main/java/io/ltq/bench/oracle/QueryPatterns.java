@@ -14,6 +14,7 @@ import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpPath;
+import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.walker.Walker;
 import org.apache.jena.sparql.core.TriplePath;
@@ -26,6 +27,7 @@ public final class QueryPatterns {
     private final Map<Node, Set<Var>> variablesByValue = new HashMap<>();
     private final Set<Var> assignedVariables = new HashSet<>();
     private final Set<Node> graphNames = new HashSet<>();
+    private boolean hasSlice;
 
     public QueryPatterns(Query query) {
         Walker.walk(Algebra.compile(query), new Collector(), new ExprVisitorBase());
@@ -42,6 +44,11 @@ public final class QueryPatterns {
     /** Returns the variables that a VALUES clause binds to {@code value}. */
     Set<Var> getVariablesBoundTo(Node value) {
         return variablesByValue.getOrDefault(value, Set.of());
+    }
+
+    /** Returns whether the query or a subquery has LIMIT or OFFSET. */
+    boolean hasSlice() {
+        return hasSlice;
     }
 
     boolean isGraphVariable(Node node) {
@@ -74,6 +81,11 @@ public final class QueryPatterns {
         @Override
         public void visit(OpGraph operator) {
             graphNames.add(operator.getNode());
+        }
+
+        @Override
+        public void visit(OpSlice operator) {
+            hasSlice = true;
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
@@ -37,6 +38,7 @@ public final class ReachabilityClosure {
     private final Queue<Position> pendingPositions = new ArrayDeque<>();
     private final Map<PathState, List<PathState.Step>> stepsByState = new HashMap<>();
     private final Map<PathState, Boolean> namesGraphByState = new HashMap<>();
+    private final Map<String, Set<String>> profileUrlsByDocument = new HashMap<>();
 
     private ReachabilityClosure(Reachability reachability, DocumentGraphs documents) {
         this.reachability = reachability;
@@ -45,9 +47,17 @@ public final class ReachabilityClosure {
 
     public static Set<String> computeUrls(
             Query query, List<String> seeds, Reachability reachability, DocumentGraphs documents) {
+        return new TraversalScope(query, seeds, reachability, null).computeReachableUrls(documents);
+    }
+
+    static ReachabilityClosure computeClosure(TraversalScope scope, DocumentGraphs documents) {
+        Query query = scope.query();
+        Reachability reachability = scope.reachability();
         ReachabilityClosure closure = new ReachabilityClosure(reachability, documents);
+        scope.computeRequiredUrls(documents).forEach(closure::addUrl);
         QueryPatterns patterns = new QueryPatterns(query);
-        List<Node> seedTerms = seeds.stream().map(NodeFactory::createURI).toList();
+        List<Node> seedTerms =
+                scope.seeds().stream().map(NodeFactory::createURI).toList();
         for (Node seed : seedTerms) {
             closure.seedUrls.add(getDocumentUrl(seed));
             closure.addUrl(getDocumentUrl(seed));
@@ -62,11 +72,20 @@ public final class ReachabilityClosure {
             selector.selectLinks(documents.getGraph(closure.pendingUrls.remove()))
                     .forEach(closure::addLink);
         }
-        return closure.reachedUrls;
+        return closure;
+    }
+
+    Set<String> getReachedUrls() {
+        return reachedUrls;
+    }
+
+    /** Returns the extended profiles that were reached from the document at {@code url}, which is no redirect. */
+    Set<String> getProfileUrls(String url) {
+        return profileUrlsByDocument.getOrDefault(url, Set.of());
     }
 
     private PathState buildAutomaton(Query query, QueryPatterns patterns, Node seed) {
-        if (reachability.rule() == Rule.QUERY) {
+        if (reachability.rule() == Rule.QUERY || reachability.rule() == Rule.DEMAND) {
             return QueryChains.buildAutomaton(patterns, seed);
         }
         PathState start = new PathState();
@@ -85,21 +104,24 @@ public final class ReachabilityClosure {
             addLink(term);
         }
         takeSteps(term, steps, position.sourceUrl());
-        takeSteps(term, steps, getDocumentUrl(term));
-        if (!steps.isEmpty() && reachability.rule() != Rule.PATH) {
-            for (Node profile : listExtendedProfile(term)) {
-                addLink(profile);
-                takeSteps(term, steps, getDocumentUrl(profile));
+        String ownUrl = getDocumentUrl(term);
+        takeSteps(term, steps, ownUrl);
+        if (!steps.isEmpty() && reachability.rule() != Rule.PATH && ownUrl != null && isInScope(ownUrl)) {
+            for (String profileUrl : listExtendedProfile(term, ownUrl)) {
+                addUrl(profileUrl);
+                takeSteps(term, steps, profileUrl);
+                profileUrlsByDocument
+                        .computeIfAbsent(documents.resolveRedirects(ownUrl), key -> new HashSet<>())
+                        .add(profileUrl);
             }
         }
     }
 
-    private List<Node> listExtendedProfile(Node term) {
-        String url = getDocumentUrl(term);
-        return url == null || !isInScope(url)
-                ? List.of()
-                : Vocabulary.findObjects(documents.getGraph(url), term, Vocabulary.EXTENDED_PROFILE)
-                        .toList();
+    private List<String> listExtendedProfile(Node term, String ownUrl) {
+        return Vocabulary.findObjects(documents.getGraph(ownUrl), term, Vocabulary.EXTENDED_PROFILE)
+                .flatMap(profile -> Stream.ofNullable(getDocumentUrl(profile)))
+                .filter(this::isInScope)
+                .toList();
     }
 
     private void takeSteps(Node term, List<PathState.Step> steps, @Nullable String url) {

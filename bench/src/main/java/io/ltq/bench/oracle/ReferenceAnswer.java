@@ -147,7 +147,7 @@ public record ReferenceAnswer(
                 .toList();
     }
 
-    private static QueryExecBuilder createExecutor(DatasetGraph dataset, Set<Concatenation> concatenations) {
+    static QueryExecBuilder createExecutor(DatasetGraph dataset, Set<Concatenation> concatenations) {
         OpExecutorFactory recorders = context -> new ConcatenationRecorder(context, concatenations);
         return QueryExec.dataset(dataset)
                 .set(ARQ.enablePropertyFunctions, false)

@@ -8,40 +8,30 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reason;
 import io.ltq.bench.oracle.DocumentGraphs;
+import io.ltq.bench.oracle.QueryParameters;
 import io.ltq.bench.oracle.QueryPatterns;
-import io.ltq.bench.oracle.ReachabilityClosure;
 import io.ltq.bench.oracle.ReferenceAnswer;
 import io.ltq.bench.oracle.RowComparison;
 import io.ltq.simulator.content.Digests;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphUtil;
 import org.apache.jena.query.Query;
-import org.apache.jena.query.QueryFactory;
-import org.apache.jena.query.Syntax;
 import org.apache.jena.riot.RiotException;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.Var;
-import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one ended query against its manifest and the bodies of any {@link DocumentSource}. */
 public final class AnswerVerifier {
-    static {
-        // Jena's class initializers can deadlock when several threads trigger them at once.
-        JenaSystem.init();
-    }
-
     private final Manifest manifest;
     private final List<QueryEvent> events;
     private final Query query;
@@ -61,27 +51,28 @@ public final class AnswerVerifier {
      * @return an empty list if the answer is right
      */
     public static List<Violation> verifyAnswer(Manifest manifest, List<QueryEvent> events, DocumentSource source) {
-        return verifyAnswer(parseQuery(manifest.query()), manifest, events, source);
+        return verifyAnswer(
+                QueryParameters.parseQuery(manifest.query(), manifest.parameters()), manifest, events, source, true);
     }
 
     static List<Violation> verifyAnswer(
-            Query query, Manifest manifest, List<QueryEvent> events, DocumentSource source) {
+            Query query,
+            Manifest manifest,
+            List<QueryEvent> events,
+            DocumentSource source,
+            boolean mayHaveBeenTakenOver) {
         AnswerVerifier verifier = new AnswerVerifier(query, manifest, events);
-        verifier.runChecks(source);
+        verifier.runChecks(source, mayHaveBeenTakenOver);
         return verifier.collector.getViolations();
     }
 
-    static Query parseQuery(String sparql) {
-        return QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
-    }
-
-    private void runChecks(DocumentSource source) {
+    private void runChecks(DocumentSource source, boolean mayHaveBeenTakenOver) {
         List<Map<String, RdfTerm>> rows = arrangeRows();
         checkLabel(rows.size());
         checkLimitReached(rows.size());
         DocumentGraphs documents = new DocumentGraphs(source::findJsonLdContext);
         if (manifest.documents().stream().allMatch(entry -> loadEntry(entry, source, documents))) {
-            checkReachability(documents);
+            new ReachabilityVerifier(query, manifest, documents, collector).verifyUrls(mayHaveBeenTakenOver);
             DatasetGraph dataset = documents.buildDataset();
             RowComparison.findDifference(
                             ReferenceAnswer.evaluateQuery(query, dataset),
@@ -131,16 +122,21 @@ public final class AnswerVerifier {
     }
 
     private static boolean makesAnswerPartial(ManifestEntry entry) {
-        return entry.outcome() == Outcome.FAILED
-                || entry.outcome() == Outcome.SKIPPED
-                || entry.reason() == Reason.ANONYMOUS_COPY;
+        return !ReachabilityVerifier.isSpeculative(entry)
+                && (entry.outcome() == Outcome.FAILED
+                        || entry.outcome() == Outcome.SKIPPED
+                        || entry.reason() == Reason.ANONYMOUS_COPY);
     }
 
     /** The rows of CONSTRUCT and DESCRIBE are triples, whose number does not show whether LIMIT was reached. */
     private void checkLimitReached(int rowCount) {
         boolean isPossible = (query.isAskType() && rowCount > 0)
                 || (query.hasLimit() && (!query.isSelectType() || rowCount == query.getLimit()));
-        if (!isPossible && countEntries(ManifestEntry::reason).containsKey(Reason.LIMIT_REACHED)) {
+        // A speculative request that is still open at the end has this reason too.
+        boolean isListed = manifest.documents().stream()
+                .anyMatch(
+                        entry -> entry.reason() == Reason.LIMIT_REACHED && !ReachabilityVerifier.isSpeculative(entry));
+        if (isListed && !isPossible) {
             collector.addViolation(Check.OUTCOME, "limit_reached is listed, but " + rowCount + " rows reach no limit");
         }
     }
@@ -183,24 +179,6 @@ public final class AnswerVerifier {
             collector.addViolation(Check.OUTCOME, entry.url() + " is read but malformed: " + exception.getMessage());
             return false;
         }
-    }
-
-    private void checkReachability(DocumentGraphs documents) {
-        Set<String> reachableUrls =
-                ReachabilityClosure.computeUrls(query, manifest.seeds(), manifest.reachability(), documents);
-        Set<String> listedUrls = new HashSet<>();
-        for (ManifestEntry entry : manifest.documents()) {
-            if (!listedUrls.add(entry.url())) {
-                collector.addViolation(Check.REACHABILITY, entry.url() + " is listed twice");
-            } else if (!reachableUrls.contains(entry.url())) {
-                collector.addViolation(Check.REACHABILITY, entry.url() + " is listed but not reachable");
-            } else if (entry.discoveredFrom() != null && !reachableUrls.contains(entry.discoveredFrom())) {
-                collector.addViolation(Check.REACHABILITY, "discoveredFrom is not reachable in " + entry);
-            }
-        }
-        reachableUrls.stream()
-                .filter(url -> !listedUrls.contains(url))
-                .forEach(url -> collector.addViolation(Check.REACHABILITY, url + " is reachable but not listed"));
     }
 
     /** The documents behind a preview are unknown, but each term that it took from them is in a document read. */

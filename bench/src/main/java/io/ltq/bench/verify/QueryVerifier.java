@@ -5,6 +5,7 @@ import io.ltq.api.Manifest;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
+import io.ltq.bench.oracle.QueryParameters;
 import io.ltq.bench.oracle.RequestDefaults;
 import io.ltq.bench.record.Canaries;
 import io.ltq.bench.record.QueryRecord;
@@ -52,11 +53,11 @@ public final class QueryVerifier {
         Manifest manifest = record.manifest();
         if (manifest != null) {
             QueryRequest request = record.submission().request();
-            Query query = AnswerVerifier.parseQuery(request.query());
+            Query query = QueryParameters.parseQuery(request.query(), request.parameters());
             checkEcho(request, query, accepted.get(), manifest, collector);
             EntryVerifier entries = new EntryVerifier(content, record, assumptions);
             entries.verifyEntries(manifest, collector);
-            AnswerVerifier.verifyAnswer(query, manifest, listFinalEvents(record), entries)
+            AnswerVerifier.verifyAnswer(query, manifest, listFinalEvents(record), entries, record.wasResumed())
                     .forEach(violation -> collector.addViolation(violation.check(), violation.detail()));
         }
         return collector.getViolations();
@@ -69,7 +70,12 @@ public final class QueryVerifier {
         Optional<QueryEvent.Failure> failure =
                 record.findEvent(QueryEvent.Failure.class).or(() -> Optional.ofNullable(record.failure()));
         Optional<QueryEvent.End> end = record.findEvent(QueryEvent.End.class);
-        if (failure.isPresent() || end.isEmpty()) {
+        if (failure.isPresent() && isRequiredDocumentError(record, failure.get())) {
+            if (record.rowMillis().length > 0
+                    || record.findEvent(QueryEvent.Preview.class).isPresent()) {
+                collector.addViolation(Check.ANSWER, "a row or preview came before " + failure.get());
+            }
+        } else if (failure.isPresent() || end.isEmpty()) {
             collector.addViolation(
                     Check.TERMINATION, failure.map(Object::toString).orElse("the stream has no end event"));
         } else {
@@ -79,6 +85,11 @@ public final class QueryVerifier {
                     record.rowMillis().length,
                     end.get().rowCount());
         }
+    }
+
+    private static boolean isRequiredDocumentError(QueryRecord record, QueryEvent.Failure failure) {
+        return failure.code() == ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE
+                && record.submission().request().required() != null;
     }
 
     private static void checkReplay(QueryRecord record, ViolationCollector collector) {
@@ -103,13 +114,20 @@ public final class QueryVerifier {
             ViolationCollector collector) {
         collector.requireEqual(Check.LABEL, "manifest.id", manifest.id(), accepted.id());
         collector.requireEqual(Check.LABEL, "manifest.query", manifest.query(), request.query());
+        collector.requireEqual(Check.LABEL, "manifest.parameters", manifest.parameters(), request.parameters());
+        collector.requireEqual(Check.LABEL, "manifest.required", manifest.required(), request.required());
         RequestDefaults defaults = new RequestDefaults(request, query);
         Set<String> seeds = defaults.resolveSeeds();
         Reachability reachability = defaults.resolveReachability();
         collector.requireEqual(Check.REACHABILITY, "accepted.seeds", Set.copyOf(accepted.seeds()), seeds);
         collector.requireEqual(Check.REACHABILITY, "manifest.seeds", Set.copyOf(manifest.seeds()), seeds);
-        collector.requireEqual(Check.REACHABILITY, "accepted.reachability", accepted.reachability(), reachability);
-        collector.requireEqual(Check.REACHABILITY, "manifest.reachability", manifest.reachability(), reachability);
+        Reachability applied = manifest.reachability();
+        collector.requireEqual(Check.REACHABILITY, "accepted.reachability", accepted.reachability(), applied);
+        collector.requireEqual(
+                Check.REACHABILITY,
+                "manifest.reachability",
+                new Reachability(applied.rule(), applied.path(), applied.within()),
+                new Reachability(reachability.rule(), reachability.path(), reachability.within()));
     }
 
     /** Omits the previews before the last resume, since a successor may read other versions of their documents. */

@@ -7,14 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.RdfTerm;
 import io.ltq.bench.ReferenceEngine;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.score.FloorModel.Floor;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.World;
+import io.ltq.simulator.world.WorldSettings;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class QueryScoreTest {
     private static final World HEALTHY_WORLD = ReferenceEngine.createWorld(Variant.HEALTHY);
@@ -90,6 +95,37 @@ class QueryScoreTest {
         assertThat(Coverage.computeCoverage(HEALTHY_WORLD, HOMEPAGE)).isEqualTo(new Coverage(1, readCount, readCount));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ORDERED", "TOP_20", "NEWEST_20", "NEW_SINCE"})
+    void demandsOnlyDocumentsThatRowsComeFrom(QueryShape shape) {
+        World world = new World(
+                WorldSettings.of(Variant.HEALTHY, Variant.DATED_CONTAINERS)
+                        .withFollowLimit(shape == QueryShape.TOP_20 ? 0 : 30),
+                HEALTHY_WORLD.getLayout());
+        QueryRecord full = ReferenceEngine.recordQuery(world, shape);
+        QueryRecord demand = ReferenceEngine.editRecord(
+                full,
+                record -> record.withObject("/submission/request/reachability").put("rule", "demand"));
+        List<String> prunableKinds = shape.readsTimelines() ? List.of("timeline_post") : List.of("reaction");
+        long unprunableCount = full.manifest().documents().stream()
+                .filter(entry -> entry.outcome() == Outcome.READ)
+                .filter(entry -> !prunableKinds.contains(world.getKindName(world.resolveUrl(entry.url()))))
+                .count();
+        int readCount =
+                full.findEvent(QueryEvent.End.class).orElseThrow().counts().get(Outcome.READ);
+
+        assertThat(Coverage.computeCoverage(world, full)).isEqualTo(new Coverage(1, readCount, readCount));
+        assertThat(Coverage.computeCoverage(world, demand).readableCount() - unprunableCount)
+                .isEqualTo(full.replayedRows().stream()
+                        .mapToInt(row -> countPrunableDocuments(shape, row.bindings()))
+                        .sum())
+                .isPositive();
+        assertThat(FloorModel.computeFloor(world, demand.submission()).millis().get(Milestone.END))
+                .isLessThan(FloorModel.computeFloor(world, full.submission())
+                        .millis()
+                        .get(Milestone.END));
+    }
+
     @Test
     void countsDocumentsThatManifestNeverListed() {
         ManifestEntry seed = HOMEPAGE.manifest().documents().get(0);
@@ -110,6 +146,14 @@ class QueryScoreTest {
         assertThat(coverage.getShare()).isEqualTo(1);
         assertThat(coverage.readCount())
                 .isLessThan(Coverage.computeCoverage(HEALTHY_WORLD, HOMEPAGE).readCount());
+    }
+
+    private static int countPrunableDocuments(QueryShape shape, Map<String, RdfTerm> row) {
+        if (shape == QueryShape.TOP_20) {
+            return Integer.parseInt(row.get("likeCount").value())
+                    + Integer.parseInt(row.get("commentCount").value());
+        }
+        return shape.readsTimelines() || row.containsKey("liker") || row.containsKey("comment") ? 1 : 0;
     }
 
     private static int computeLongestChainMillis(QueryLinks links, long document) {

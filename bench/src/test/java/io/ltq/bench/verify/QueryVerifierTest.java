@@ -183,6 +183,24 @@ class QueryVerifierTest {
     }
 
     @Test
+    void acceptsErrorForRequiredDocumentOnlyBeforeAnyResult() {
+        Consumer<ObjectNode> failQuery = record -> {
+            record.without(List.of("manifest", "replayedRows"));
+            record.withObject("/submission/request").put("required", "sn:followList");
+            getEnd(record).removeAll().put("type", "error").put("code", "required_document_unavailable");
+        };
+        Consumer<ObjectNode> removeResults = record -> {
+            record.putArray("rowMillis");
+            getEvents(record)
+                    .removeIf(timed -> timed.get("event").has("bindings")
+                            || timed.get("event").has("rows"));
+        };
+
+        assertThat(verifyEditedRecord(failQuery)).extracting(Violation::check).containsExactly(Check.ANSWER);
+        assertThat(verifyEditedRecord(failQuery.andThen(removeResults))).isEmpty();
+    }
+
+    @Test
     void rejectsBodyOfAnotherRevisionThanFetchedAt() {
         World world = ReferenceEngine.createWorld(Variant.LIVE_EDITS);
         QueryRecord record = ReferenceEngine.recordQuery(world, QueryShape.CELEBRITY);

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class VariantTest {
@@ -36,6 +37,28 @@ class VariantTest {
         assertThat(sampleQueries(world, 5_000).filter(query -> query.shape() == QueryShape.HUB))
                 .hasSizeBetween(440, 560)
                 .allMatch(query -> world.getGraph().followsHub(query.viewer()));
+    }
+
+    @Test
+    void onlyDatedContainersHaveTimelines() {
+        World dated = createWorld(Variant.DATED_CONTAINERS);
+        long timeline = dated.resolvePath("/u1999999/timeline/");
+
+        assertThat(dated.getStatus(timeline, 7, NOW_MILLIS)).isEqualTo(200);
+        assertThat(dated.getStatus(timeline, ANONYMOUS, NOW_MILLIS)).isEqualTo(401);
+        assertThat(createWorld().getStatus(timeline, 7, NOW_MILLIS)).isEqualTo(404);
+        assertThat(sampleQueries(dated, 100).map(WorkloadQuery::shape))
+                .containsOnly(QueryShape.NEWEST_20, QueryShape.NEW_SINCE);
+    }
+
+    @Test
+    void fewReactionsLeaveAboutOneForFivePosts() {
+        World world = createWorld(Variant.FEW_REACTIONS);
+        LongStream.Builder reactions = LongStream.builder();
+        IntStream.range(0, 5_000)
+                .forEach(pod -> world.forEachLink(DocumentKind.POST.createKey(pod, 0), NOW_MILLIS, false, reactions));
+
+        assertThat(reactions.build().count()).isBetween(850L, 1_050L);
     }
 
     @Test
