@@ -54,6 +54,16 @@ public record EngineConfig(
         return (int) Math.max(1, Math.min(maxTotalMemoryBytes / BYTES_PER_EXPANSION_PERMIT, Integer.MAX_VALUE));
     }
 
+    /** Returns the bound on all bodies that wait for a parser. */
+    long getMaxUnparsedBytes() {
+        return Math.min(maxTotalMemoryBytes / 3, maxQueryMemoryBytes);
+    }
+
+    /** Returns the memory that indexing one document may take. The query needs as much again for a copy. */
+    long getMaxIndexingBytes() {
+        return maxQueryMemoryBytes / 2;
+    }
+
     private static void requirePositive(String name, long value) {
         if (value <= 0) {
             throw new IllegalArgumentException(name + " must be positive, got " + value);

@@ -13,9 +13,7 @@ record EngineServices(
         EngineStatistics statistics,
         Supplier<? extends ScheduledExecutorService> queryThreads) {
     EngineServices withFetcher(DocumentFetcher fetcher) {
-        LoaderResources resources =
-                new LoaderResources(fetcher, loaderResources.indexCache(), loaderResources.permits(), getTimeSource());
-        return new EngineServices(config, resources, statistics, queryThreads);
+        return new EngineServices(config, loaderResources.withFetcher(fetcher), statistics, queryThreads);
     }
 
     TimeSource getTimeSource() {

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.traversal.loading.LoaderResources;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,7 +13,11 @@ public final class EngineStatistics {
     final LongAdder documentsPending = new LongAdder();
     final LongAdder cpuNanos = new LongAdder();
 
-    EngineStatistics() {}
+    private final LoaderResources loaderResources;
+
+    EngineStatistics(LoaderResources loaderResources) {
+        this.loaderResources = loaderResources;
+    }
 
     public int getRunningQueryCount() {
         return runningQueryCount.get();
@@ -33,8 +38,23 @@ public final class EngineStatistics {
         return documentsPending.sum();
     }
 
-    /** Returns the total time that queries have run on their threads; fetching and indexing are not included. */
+    /** Returns the total time that queries have run on their threads and in the parser pool, without fetching. */
     public long getCpuNanos() {
         return cpuNanos.sum();
+    }
+
+    /** Returns the total CPU time of the parser pool, including that of queries which stopped meanwhile. */
+    public long getParserCpuNanos() {
+        return loaderResources.parserPool().getCpuNanos();
+    }
+
+    /** Returns the longest time for which a query has now been waiting for the parser pool, or 0. */
+    public long getParserQueueDelayNanos() {
+        return loaderResources.parserPool().getQueueDelayNanos();
+    }
+
+    /** Returns the size of the bodies that wait for a parser or a JSON-LD context. */
+    public long getUnparsedBytes() {
+        return loaderResources.bodyBudget().getUsedBytes();
     }
 }

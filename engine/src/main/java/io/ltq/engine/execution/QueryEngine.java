@@ -4,7 +4,6 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
-import io.ltq.engine.rdf.DocumentIndexCache;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryHeader;
 import io.ltq.engine.record.RecordReader;
@@ -12,8 +11,10 @@ import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.engine.traversal.loading.BodyBudget;
 import io.ltq.engine.traversal.loading.ExpansionPermits;
 import io.ltq.engine.traversal.loading.LoaderResources;
+import io.ltq.engine.traversal.loading.ParserPool;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,10 +44,16 @@ public final class QueryEngine {
         this.backgroundPool = backgroundPool;
         LoaderResources loaderResources = new LoaderResources(
                 fetcher,
-                new DocumentIndexCache(config.documentIndexCacheBytes(), backgroundPool, timeSource::getNanos),
+                new BodyBudget(config.getMaxUnparsedBytes(), timeSource),
+                new ParserPool(
+                        backgroundPool,
+                        Runtime.getRuntime().availableProcessors(),
+                        config.getMaxIndexingBytes(),
+                        config.documentIndexCacheBytes(),
+                        timeSource),
                 new ExpansionPermits(config.getExpansionPermitCount()),
                 timeSource);
-        services = new EngineServices(config, loaderResources, new EngineStatistics(), queryThreads);
+        services = new EngineServices(config, loaderResources, new EngineStatistics(loaderResources), queryThreads);
     }
 
     private QueryEngine(EngineServices services, Executor backgroundPool) {

@@ -159,6 +159,10 @@ final class QueryPipeline {
         return phase == Phase.FINISHED;
     }
 
+    long takeParserCpuNanos() {
+        return traversal.takeParserCpuNanos();
+    }
+
     ExecutionSnapshot takeSnapshot() {
         long workingBytes = dictionary.getRetainedBytes()
                 + traversal.getRetainedBytes()

@@ -160,6 +160,7 @@ final class QueryRunner implements QueryState.Control {
         }
         boolean hasWork = running.finishSlice(isCancelRequested);
         ExecutionSnapshot snapshot = running.takeSnapshot();
+        account.recordParserTime(running.takeParserCpuNanos());
         state.publishSnapshot(
                 account.recordSlice(timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes()));
         if (running.isFinished()) {

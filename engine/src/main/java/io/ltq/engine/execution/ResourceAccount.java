@@ -27,6 +27,14 @@ final class ResourceAccount {
         statistics.runningQueryCount.incrementAndGet();
     }
 
+    /** Charges CPU time that the query's documents took in the parser pool. */
+    void recordParserTime(long parserNanos) {
+        if (parserNanos > 0) {
+            statistics.cpuNanos.add(parserNanos);
+            snapshot = snapshot.withCpuNanos(snapshot.cpuNanos() + parserNanos);
+        }
+    }
+
     /** Returns {@code newSnapshot} with the query's CPU time so far. */
     ExecutionSnapshot recordSlice(long sliceNanos, ExecutionSnapshot newSnapshot, long newRetainedBytes) {
         long chargedNanos = Math.min(sliceNanos, MAX_SLICE_CHARGE_NANOS);

@@ -3,7 +3,7 @@ package io.ltq.engine.rdf;
 import static io.ltq.engine.rdf.ByteSearch.findEither;
 
 /** An absolute IRI in UTF-8, against which references are resolved as in RFC 3986, section 5.2. */
-final class BaseIri {
+public final class BaseIri {
     private final byte[] base;
     private final int schemeEnd;
     private final int pathStart;
@@ -11,7 +11,7 @@ final class BaseIri {
     private final int pathEnd;
     private final int queryEnd;
 
-    BaseIri(byte[] base) {
+    public BaseIri(byte[] base) {
         this.base = base;
         schemeEnd = findSchemeEnd(base, 0, base.length);
         pathEnd = findEither(base, schemeEnd, base.length, '?', '#');
@@ -25,7 +25,7 @@ final class BaseIri {
      *
      * @param mayHaveDotSegment false if no dot starts the reference or follows a slash in it
      */
-    void resolveReference(byte[] source, int start, int end, boolean mayHaveDotSegment, TermBuffer target) {
+    public void resolveReference(byte[] source, int start, int end, boolean mayHaveDotSegment, TermBuffer target) {
         int targetStart = target.getSize();
         if (start == end || source[start] == '#') {
             target.appendRange(base, 0, queryEnd);
@@ -43,8 +43,28 @@ final class BaseIri {
     }
 
     /** Returns whether the reference has a scheme, so that its target is the same under every base. */
-    static boolean isAbsolute(byte[] source, int start, int end) {
+    public static boolean isAbsolute(byte[] source, int start, int end) {
         return findSchemeEnd(source, start, end) > start;
+    }
+
+    /**
+     * Returns whether the bytes that end {@code buffer}, from {@code start} on, have a scheme and only the characters
+     * that Turtle allows in an IRI. If so, their dot segments are removed.
+     */
+    @SuppressWarnings("ShortCircuitBoolean") // The loop has no branch to mispredict.
+    public static boolean normalizeIri(TermBuffer buffer, int start) {
+        byte[] iri = buffer.getArray();
+        int end = buffer.getSize();
+        boolean isValid = isAbsolute(iri, start, end);
+        boolean mayHaveDotSegment = false;
+        for (int index = start + 1; index < end; index++) {
+            isValid &= iri[index] < 0 | TurtleCharacters.isAsciiIriByte(iri[index]);
+            mayHaveDotSegment |= iri[index] == '.' & iri[index - 1] == '/';
+        }
+        if (isValid && mayHaveDotSegment) {
+            removeDotSegments(buffer, start);
+        }
+        return isValid;
     }
 
     /** Resolves the usual reference with dot segments, whose only dots are leading {@code ../}, without rewriting it. */

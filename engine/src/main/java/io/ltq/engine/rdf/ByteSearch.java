@@ -37,7 +37,7 @@ public final class ByteSearch {
     }
 
     /** Returns the index of the first {@code quote}, backslash, control or non-ASCII byte, or the array's length. */
-    static int findPlainTextEnd(byte[] bytes, int start, int quote) {
+    public static int findPlainTextEnd(byte[] bytes, int start, int quote) {
         int index = start;
         for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
             long word = readLong(bytes, index);

@@ -167,7 +167,7 @@ public final class ByteStringTable {
     }
 
     /** Folds 16 bytes per multiplication; the last block overlaps the one before it. */
-    static int hashBytes(byte[] bytes, int offset, int length) {
+    public static int hashBytes(byte[] bytes, int offset, int length) {
         int end = offset + length;
         long state = HASH_SEED;
         long first = 0;

@@ -15,29 +15,22 @@ public final class DocumentParser {
         scanner = new DocumentScanner(terms);
     }
 
+    /** Replaces the placeholders that the preceding calls of {@link #scanDocument} appended to {@code triples}. */
+    public void resolveTerms(IntArrayList triples) {
+        terms.resolvePlaceholders(triples);
+    }
+
     /**
      * Appends subject, predicate and object of each triple that passes the filter to {@code triples}, repeated triples
      * included. The triples of all graphs in a document count as that document's. Unless the result is
      * {@link ParseResult.Parsed}, {@code triples} is left as it was.
+     *
+     * <p>Subjects and objects are placeholders until {@link #resolveTerms}, which is faster for several documents at
+     * once. All scans until then must append to the same list.
      */
-    public ParseResult parseDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
-        int initialSize = triples.size();
-        ParseResult result = scanDocument(document, contexts, triples);
-        terms.resolvePlaceholders(triples, initialSize);
-        return result;
-    }
-
-    /** Replaces the placeholders that the preceding calls of {@link #scanDocument} appended to {@code triples}. */
-    public void resolveTerms(IntArrayList triples) {
-        terms.resolvePlaceholders(triples, 0);
-    }
-
-    /**
-     * Works like {@link #parseDocument}, but appends placeholders for ids until {@link #resolveTerms}, which is faster
-     * for several documents at once. All scans until then must append to the same list.
-     */
-    public ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
-        return scanner.scanDocument(document, contexts, triples);
+    public ParseResult scanDocument(
+            SourceDocument document, JsonLdContexts contexts, ParseBudget budget, IntArrayList triples) {
+        return scanner.scanDocument(document, contexts, budget, triples);
     }
 
     /** Works like {@link #scanDocument} on a {@link TripleBlock} that was written for this parser's predicates. */

@@ -3,7 +3,10 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdParser;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Locale;
 import org.apache.jena.atlas.web.ContentType;
@@ -11,8 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the parser for each body's content type, with one {@link TermSink}. Confined to one thread. */
 final class DocumentScanner {
+    /** Two bytes as a character, two in a string and up to three in UTF-8. */
+    private static final long TRANSCODING_BYTES_PER_BYTE = 7;
+
     private final TripleCollector collector;
     private final TurtleParser turtleParser;
+    private @Nullable JsonLdParser jsonLdParser;
 
     // Nearly all documents have one Content-Type, so the last one's meaning is kept.
     private String contentType = "";
@@ -29,35 +36,40 @@ final class DocumentScanner {
         turtleParser.clearPredicateCache();
     }
 
-    /** Returns whether bodies of {@code documentContentType} go to {@link TurtleParser} instead of a slower parser. */
-    boolean usesTurtleParser(String documentContentType) {
-        try {
-            return isTurtleSubset(selectSyntax(documentContentType));
-        } catch (ParseAbortedException e) {
-            return false;
-        }
-    }
-
     /** Appends the sink's numbers for each kept triple to {@code triples}, or nothing unless the whole body parses. */
-    ParseResult scanDocument(SourceDocument document, JsonLdContexts contexts, IntArrayList triples) {
+    ParseResult scanDocument(
+            SourceDocument document, JsonLdContexts contexts, ParseBudget budget, IntArrayList triples) {
         int initialSize = triples.size();
         try {
-            RdfSyntax documentSyntax = selectSyntax(document.contentType());
-            // XML declares its encoding itself.
-            byte[] body = charset.equals(UTF_8) || documentSyntax == RdfSyntax.RDF_XML
-                    ? document.body()
-                    : new String(document.body(), charset).getBytes(UTF_8);
-            collector.startDocument(document, triples);
-            if (isTurtleSubset(documentSyntax)) {
-                turtleParser.parseBody(document.url(), body);
-            } else {
-                new JenaParser(collector, contexts, documentSyntax).parseBody(document.url(), body);
-            }
-            return ParseResult.PARSED;
+            RdfSyntax bodySyntax = selectSyntax(document.contentType());
+            collector.startDocument(document, budget, triples);
+            boolean isRdf = switch (bodySyntax) {
+                case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> {
+                    turtleParser.parseBody(document.url(), transcodeBody(document), bodySyntax);
+                    yield true;
+                }
+                case JSON_LD, ACTIVITY_STREAMS, JSON ->
+                    getJsonLdParser().parseBody(document.url(), transcodeBody(document), bodySyntax, contexts);
+                case RDF_XML, XML -> {
+                    if (budget.isForEventLoop()) {
+                        throw new ParseAbortedException(ParseResult.OVER_BUDGET);
+                    }
+                    // XML declares its encoding itself.
+                    yield new RdfXmlParser(collector).parseBody(document.url(), document.body(), bodySyntax);
+                }
+            };
+            return isRdf ? ParseResult.PARSED : new ParseResult.NotRdf(document.contentType());
         } catch (ParseAbortedException e) {
             triples.size(initialSize);
             return e.getResult();
         }
+    }
+
+    private JsonLdParser getJsonLdParser() {
+        if (jsonLdParser == null) {
+            jsonLdParser = new JsonLdParser(collector);
+        }
+        return jsonLdParser;
     }
 
     private RdfSyntax selectSyntax(String newContentType) {
@@ -67,13 +79,25 @@ final class DocumentScanner {
             contentType = newContentType;
         }
         if (syntax == null) {
-            throw new ParseAbortedException(new ParseResult.Malformed("not an RDF media type: " + contentType));
+            throw new ParseAbortedException(new ParseResult.NotRdf(contentType));
         }
         return syntax;
     }
 
-    private static boolean isTurtleSubset(RdfSyntax syntax) {
-        return syntax == RdfSyntax.TURTLE || syntax == RdfSyntax.N_TRIPLES;
+    private byte[] transcodeBody(SourceDocument document) {
+        if (charset.equals(UTF_8)) {
+            return document.body();
+        }
+        collector.reserveMemory(TRANSCODING_BYTES_PER_BYTE * document.body().length);
+        ByteBuffer input = ByteBuffer.wrap(document.body());
+        try {
+            return charset.newDecoder().decode(input).toString().getBytes(UTF_8);
+        } catch (CharacterCodingException e) {
+            TextInput validText = new TextInput();
+            validText.resetTo(new String(document.body(), 0, input.position(), charset).getBytes(UTF_8));
+            validText.setPosition(validText.getArray().length);
+            throw validText.createError("invalid " + charset.name() + ", which Content-Type declares");
+        }
     }
 
     private static Charset parseCharset(String contentType) {
@@ -83,8 +107,7 @@ final class DocumentScanner {
                     .getCharset();
             return name == null ? UTF_8 : Charset.forName(name);
         } catch (RuntimeException e) {
-            throw new ParseAbortedException(
-                    new ParseResult.Malformed("unsupported charset in " + contentType + ": " + e.getMessage()));
+            throw ParseAbortedException.ofSyntaxError("unsupported charset in the Content-Type " + contentType);
         }
     }
 }

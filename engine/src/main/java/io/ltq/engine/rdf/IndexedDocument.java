@@ -4,27 +4,52 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * All triples of a large document, with a dictionary and indexes of their own. Immutable, so the queries of a node
- * share one instance, and each pays only for the triples that it looks up.
+ * The triples of a large document that have certain predicates, with a dictionary and indexes of their own. Immutable,
+ * so the queries of one template share one instance, and each pays only for the triples that it looks up.
  */
 public final class IndexedDocument {
-    /** Bodies from this size on are indexed: parsing one would hold up an event loop for more than about 0.2 ms. */
+    /** An executor indexes bodies from this size on, so that it interns only the triples that match a pattern. */
     public static final int MIN_BODY_BYTES = 64 * 1024;
 
-    private final TermDictionary dictionary = new TermDictionary();
+    /** Per integer of a triple: the list with its slack, its final copy, and its share of three orders. */
+    private static final int PEAK_BYTES_PER_POSITION = 16;
+
+    private final TermDictionary dictionary;
     private final ParseResult parseResult;
     private final int[] triples;
     private final TripleOrder byPredicate;
     private final TripleOrder bySubject;
     private final TripleOrder byObject;
 
-    /** Parses and indexes {@code source} on the calling thread. */
-    public IndexedDocument(SourceDocument source, JsonLdContexts contexts) {
+    /**
+     * Parses and indexes {@code source} on the calling thread. The result is {@link ParseResult.OverBudget} soon after
+     * that needs more than {@code maxMemoryBytes}, or {@code isCancelled} becomes true.
+     *
+     * @param predicates null to keep all triples
+     */
+    public IndexedDocument(
+            SourceDocument source,
+            JsonLdContexts contexts,
+            @Nullable PredicateSet predicates,
+            long maxMemoryBytes,
+            BooleanSupplier isCancelled) {
+        TermDictionary terms = new TermDictionary();
         IntArrayList parsedTriples = new IntArrayList();
-        parseResult =
-                new DocumentParser(dictionary, PredicateFilter.ALL).parseDocument(source, contexts, parsedTriples);
+        DocumentParser parser = new DocumentParser(terms, PredicateFilter.of(terms, predicates));
+        LongSupplier outputBytes = () ->
+                terms.getRetainedBytes() + (long) PEAK_BYTES_PER_POSITION * (parsedTriples.size() + terms.getSize());
+        parseResult = parser.scanDocument(
+                source,
+                contexts,
+                new ParseBudget(Long.MAX_VALUE, maxMemoryBytes, outputBytes, isCancelled),
+                parsedTriples);
+        parser.resolveTerms(parsedTriples);
+        dictionary = parseResult instanceof ParseResult.Parsed ? terms : new TermDictionary();
         triples = parsedTriples.toIntArray();
         byPredicate = TripleOrder.sortByPredicate(triples, dictionary.getSize());
         bySubject = byPredicate.sortByPosition(TripleOrder.SUBJECT);

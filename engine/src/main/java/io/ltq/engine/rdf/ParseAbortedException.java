@@ -1,21 +1,25 @@
 package io.ltq.engine.rdf;
 
 /** Unwinds a parser with its result. Pods can cause it at will, so it has no stack trace. */
-final class ParseAbortedException extends RuntimeException {
+public final class ParseAbortedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final transient ParseResult result;
 
-    ParseAbortedException(ParseResult result) {
+    public ParseAbortedException(ParseResult result) {
         super(null, null, false, false);
         this.result = result;
     }
 
-    static ParseAbortedException ofLimit(String quantity, long limit) {
+    public static ParseAbortedException ofSyntaxError(String detail) {
+        return new ParseAbortedException(new ParseResult.Malformed(detail));
+    }
+
+    public static ParseAbortedException ofLimit(String quantity, long limit) {
         return new ParseAbortedException(new ParseResult.TooLarge(quantity + " exceeds the limit of " + limit));
     }
 
-    ParseResult getResult() {
+    public ParseResult getResult() {
         return result;
     }
 }

@@ -41,7 +41,7 @@ final class PredicateCache {
             return MISS;
         }
         input.setPosition(nameEnd);
-        collector.countExpandedBytes(entry.iriLength());
+        collector.chargeWork(entry.iriLength());
         return entry.predicate();
     }
 

@@ -26,8 +26,18 @@ public final class PredicateFilter {
                         dictionary.getOffset(term),
                         dictionary.getOffset(term) + dictionary.getLength(term)))
                 .toList());
+        return of(dictionary, predicates);
+    }
+
+    /** Keeps the triples with one of {@code predicates}, which are interned in {@code dictionary}, or all if it is null. */
+    static PredicateFilter of(TermDictionary dictionary, @Nullable PredicateSet predicates) {
+        if (predicates == null) {
+            return ALL;
+        }
         IntArrayList termsByNumber = IntArrayList.of(TermDictionary.NONE);
-        predicates.getPredicates().forEach(bytes -> termsByNumber.add(dictionary.findEncoded(bytes, 0, bytes.length)));
+        predicates
+                .getPredicates()
+                .forEach(bytes -> termsByNumber.add(dictionary.internEncoded(bytes, 0, bytes.length)));
         return new PredicateFilter(predicates, termsByNumber.toIntArray());
     }
 

@@ -1,44 +1,55 @@
 package io.ltq.engine.rdf;
 
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The document formats that the engine reads. */
+/** The document formats that the engine reads, each with its registered media type and the others in use. */
 public enum RdfSyntax {
-    TURTLE("text/turtle"),
+    /** Graph blocks are accepted, because Community Solid Server labels TriG as Turtle. */
+    TURTLE("text/turtle", "application/x-turtle", "application/turtle"),
     N_TRIPLES("application/n-triples"),
-    N_QUADS("application/n-quads"),
-    TRIG("application/trig"),
+    N_QUADS("application/n-quads", "application/nquads", "text/x-nquads"),
+    TRIG("application/trig", "application/x-trig"),
+    /** The subset of Notation3 that is Turtle. The triples of a formula are not asserted, so it is a syntax error. */
+    N3("text/n3", "application/n3", "text/rdf+n3"),
     JSON_LD("application/ld+json"),
-    RDF_XML("application/rdf+xml");
+    /** JSON-LD whose context, if it names none, is that of Activity Streams 2.0. */
+    ACTIVITY_STREAMS("application/activity+json"),
+    /** JSON-LD if it contains {@code "@context"} or {@code "@id"}, and otherwise not RDF. */
+    JSON("application/json"),
+    RDF_XML("application/rdf+xml"),
+    /** RDF/XML if its root element is {@code rdf:RDF}, and otherwise not RDF. */
+    XML("application/xml", "text/xml");
 
-    /** The Accept header toward pods. Without the wildcard, Community Solid Server answers 501 for an image. */
-    public static final String ACCEPT_HEADER = "text/turtle,application/n-triples;q=0.9,application/n-quads;q=0.8,"
-            + "application/trig;q=0.8,application/ld+json;q=0.7,application/rdf+xml;q=0.6,*/*;q=0.1";
+    private static final Map<String, RdfSyntax> BY_MEDIA_TYPE = Stream.of(values())
+            .flatMap(syntax -> syntax.mediaTypes.stream().map(mediaType -> Map.entry(mediaType, syntax)))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
-    private static final RdfSyntax[] VALUES = values();
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> mediaTypes;
 
-    private final String mediaType;
-
-    RdfSyntax(String mediaType) {
-        this.mediaType = mediaType;
+    RdfSyntax(String... mediaTypes) {
+        this.mediaTypes = List.of(mediaTypes);
     }
 
     public String getMediaType() {
-        return mediaType;
+        return mediaTypes.get(0);
     }
 
     /** Returns the syntax that a Content-Type value names, in any letter case and with any parameters, or null. */
     public static @Nullable RdfSyntax findByContentType(String contentType) {
-        if (contentType.equals(TURTLE.mediaType)) {
-            return TURTLE;
-        }
         int parametersStart = contentType.indexOf(';');
-        String mediaType = (parametersStart < 0 ? contentType : contentType.substring(0, parametersStart)).strip();
-        for (RdfSyntax syntax : VALUES) {
-            if (syntax.mediaType.equalsIgnoreCase(mediaType)) {
-                return syntax;
-            }
-        }
-        return null;
+        String mediaType = parametersStart < 0 ? contentType : contentType.substring(0, parametersStart);
+        return BY_MEDIA_TYPE.get(mediaType.strip().toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns whether {@code contentType} names one of the JSON syntaxes. */
+    public static boolean isJson(String contentType) {
+        RdfSyntax syntax = findByContentType(contentType);
+        return syntax == JSON_LD || syntax == ACTIVITY_STREAMS || syntax == JSON;
     }
 }

@@ -55,11 +55,11 @@ final class TermBatch implements TermSink {
         return ~(ids.size() + pendingCount++);
     }
 
-    /** Replaces each placeholder in {@code terms}, from index {@code start} on, with its term's id. */
-    void resolvePlaceholders(IntArrayList terms, int start) {
+    /** Replaces each placeholder in {@code terms} with its term's id. */
+    void resolvePlaceholders(IntArrayList terms) {
         internPendingTerms();
         int[] elements = terms.elements();
-        for (int index = start; index < terms.size(); index++) {
+        for (int index = 0; index < terms.size(); index++) {
             if (elements[index] < 0) {
                 elements[index] = ids.getInt(~elements[index]);
             }

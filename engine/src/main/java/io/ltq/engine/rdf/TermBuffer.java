@@ -5,46 +5,46 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 
 /** A stack of bytes on which the parser assembles terms, so that a term that is not interned costs no allocation. */
-final class TermBuffer {
+public final class TermBuffer {
     private byte[] bytes = new byte[256];
     private int size;
 
     /** Returns the backing array, which the next append may replace. */
-    byte[] getArray() {
+    public byte[] getArray() {
         return bytes;
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
-    void truncateTo(int newSize) {
+    public void truncateTo(int newSize) {
         size = newSize;
     }
 
     /** Removes and returns the bytes from {@code start} on. */
-    byte[] removeFrom(int start) {
+    public byte[] removeFrom(int start) {
         byte[] removed = Arrays.copyOfRange(bytes, start, size);
         size = start;
         return removed;
     }
 
-    void appendByte(int value) {
+    public void appendByte(int value) {
         reserveBytes(1);
         bytes[size++] = (byte) value;
     }
 
-    void appendBytes(byte[] source) {
+    public void appendBytes(byte[] source) {
         appendRange(source, 0, source.length);
     }
 
-    void appendRange(byte[] source, int start, int end) {
+    public void appendRange(byte[] source, int start, int end) {
         reserveBytes(end - start);
         System.arraycopy(source, start, bytes, size, end - start);
         size += end - start;
     }
 
-    void appendCodePoint(int codePoint) {
+    public void appendCodePoint(int codePoint) {
         appendBytes(Character.toString(codePoint).getBytes(UTF_8));
     }
 
@@ -56,7 +56,7 @@ final class TermBuffer {
     }
 
     /** Appends the unlabelled blank node number {@code index}, as letters, so that it equals no labelled one. */
-    void appendAnonymousNode(byte[] scope, int index) {
+    public void appendAnonymousNode(byte[] scope, int index) {
         appendBytes(scope);
         for (int rest = index; rest != 0; rest >>>= 4) {
             appendByte('g' + (rest & 0xF));

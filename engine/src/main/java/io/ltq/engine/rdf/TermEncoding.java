@@ -29,10 +29,10 @@ public final class TermEncoding {
     /** Parsing a number takes quadratic time, so a longer typed literal is a term without a value. */
     public static final int MAX_VALUE_LENGTH = 1_000;
 
-    static final byte BLANK_NODE = (byte) 0xF8;
-    static final byte LITERAL = (byte) 0xF9;
-    static final byte LANGUAGE = (byte) 0xFA;
-    static final byte DATATYPE = (byte) 0xFB;
+    public static final byte BLANK_NODE = (byte) 0xF8;
+    public static final byte LITERAL = (byte) 0xF9;
+    public static final byte LANGUAGE = (byte) 0xFA;
+    public static final byte DATATYPE = (byte) 0xFB;
 
     private TermEncoding() {}
 

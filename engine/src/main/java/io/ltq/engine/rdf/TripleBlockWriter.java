@@ -4,16 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns bodies into {@link TripleBlock}s, for any number of queries. Confined to one thread. */
+/**
+ * Turns bodies into {@link TripleBlock}s on an event loop, for any number of queries. The constants below and {@link
+ * ParseBudget#EVENT_LOOP} bound the time that one body takes. Confined to one thread.
+ */
 public final class TripleBlockWriter {
+    /** Parsing takes about 1 ms at this size, like a query's slice. */
+    static final int MAX_BODY_BYTES = 512 * 1024;
+
     /** Prefixes let a block outgrow its body. Beyond this factor, sending the body is cheaper. */
     private static final int MAX_GROWTH_FACTOR = 2;
 
-    private static final int MAX_TOTAL_TERM_BYTES = 512 * 1024;
+    /** A query interns all of a block, but of an indexed body only the triples that match its constants too. */
+    private static final int MAX_BLOCK_BYTES = 128 * 1024;
 
+    private static final int MAX_TOTAL_TERM_BYTES = 512 * 1024;
+    private static final int MIN_MEMOIZED_BODY_BYTES = 8 * 1024;
+    private static final int MEMO_SLOT_COUNT = 32;
+
+    /** The result for one response, which serves the other queries that wait for it or find it in the cache. */
+    private record Memo(WeakReference<byte[]> body, String url, PredicateSet predicates, byte @Nullable [] block) {}
+
+    private final @Nullable Memo[] memos = new Memo[MEMO_SLOT_COUNT];
+    private final JsonLdContexts contexts = JsonLdContexts.createWithoutRemoteContexts();
     private final TermBuffer block = new TermBuffer();
     private final TermBuffer termBytes = new TermBuffer();
     /** Term {@code n} lies in {@code termBytes} between elements {@code n - 1} and {@code n}. */
@@ -24,15 +41,32 @@ public final class TripleBlockWriter {
     private PredicateSet predicates = PredicateSet.of(List.of());
 
     /**
-     * Returns the block of the triples of {@code document} that have one of {@code keptPredicates}. Returns null if the
-     * query must parse the body itself: if it is malformed, too slow to parse on an event loop, or its block too large.
+     * Returns the block of the triples of {@code document} that have one of {@code keptPredicates}; it must not be
+     * modified. Returns null if the query must parse the body itself: if it is malformed, needs a remote context, is too
+     * slow to parse on an event loop, or its block is too large.
      */
     public byte @Nullable [] writeBlock(SourceDocument document, PredicateSet keptPredicates) {
-        if (document.body().length >= IndexedDocument.MIN_BODY_BYTES
-                || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT
-                || !scanner.usesTurtleParser(document.contentType())) {
+        byte[] body = document.body();
+        if (body.length > MAX_BODY_BYTES || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT) {
             return null;
         }
+        if (body.length < MIN_MEMOIZED_BODY_BYTES) {
+            return parseToBlock(document, keptPredicates);
+        }
+        int slot = (System.identityHashCode(body) ^ System.identityHashCode(keptPredicates)) & (MEMO_SLOT_COUNT - 1);
+        Memo memo = memos[slot];
+        if (memo == null
+                || !memo.body().refersTo(body)
+                || !memo.predicates().equals(keptPredicates)
+                || !memo.url().equals(document.url())) {
+            memo = new Memo(
+                    new WeakReference<>(body), document.url(), keptPredicates, parseToBlock(document, keptPredicates));
+            memos[slot] = memo;
+        }
+        return memo.block();
+    }
+
+    private byte @Nullable [] parseToBlock(SourceDocument document, PredicateSet keptPredicates) {
         if (!keptPredicates.equals(predicates)) {
             predicates = keptPredicates;
             scanner.clearPredicateCache();
@@ -40,8 +74,10 @@ public final class TripleBlockWriter {
         termBytes.truncateTo(0);
         termBounds.size(1);
         triples.clear();
-        return scanner.scanDocument(document, JsonLdContexts.EMPTY, triples) instanceof ParseResult.Parsed
-                ? encodeTriples(document.url().getBytes(UTF_8), MAX_GROWTH_FACTOR * document.body().length)
+        return scanner.scanDocument(document, contexts, ParseBudget.EVENT_LOOP, triples) instanceof ParseResult.Parsed
+                ? encodeTriples(
+                        document.url().getBytes(UTF_8),
+                        Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * document.body().length))
                 : null;
     }
 
@@ -72,7 +108,7 @@ public final class TripleBlockWriter {
         @Override
         public int addTerm(byte[] bytes, int offset, int length) {
             if (length > TripleBlock.MAX_TERM_BYTES || termBytes.getSize() > MAX_TOTAL_TERM_BYTES) {
-                throw new ParseAbortedException(new ParseResult.TooLarge("the terms do not fit in a block"));
+                throw new ParseAbortedException(ParseResult.OVER_BUDGET);
             }
             termBytes.appendRange(bytes, offset, offset + length);
             termBounds.add(termBytes.getSize());

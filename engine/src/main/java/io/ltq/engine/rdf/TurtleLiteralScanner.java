@@ -1,5 +1,10 @@
 package io.ltq.engine.rdf;
 
+import static io.ltq.engine.rdf.Vocabulary.XSD_BOOLEAN;
+import static io.ltq.engine.rdf.Vocabulary.XSD_DECIMAL;
+import static io.ltq.engine.rdf.Vocabulary.XSD_DOUBLE;
+import static io.ltq.engine.rdf.Vocabulary.XSD_INTEGER;
+import static io.ltq.engine.rdf.Vocabulary.XSD_STRING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -7,12 +12,6 @@ import org.apache.jena.langtagx.LangTagX;
 
 /** Reads the strings, numbers and booleans of Turtle, and appends each as an encoded literal. */
 final class TurtleLiteralScanner {
-    private static final byte[] XSD_STRING = encodeXsdIri("string");
-    private static final byte[] XSD_BOOLEAN = encodeXsdIri("boolean");
-    private static final byte[] XSD_INTEGER = encodeXsdIri("integer");
-    private static final byte[] XSD_DECIMAL = encodeXsdIri("decimal");
-    private static final byte[] XSD_DOUBLE = encodeXsdIri("double");
-
     private static final String ESCAPE_LETTERS = "tbnrf\"'\\";
     private static final String ESCAPED_CHARACTERS = "\t\b\n\r\f\"'\\";
 
@@ -174,9 +173,5 @@ final class TurtleLiteralScanner {
 
     private static boolean isSign(int character) {
         return character == '+' || character == '-';
-    }
-
-    private static byte[] encodeXsdIri(String localName) {
-        return ("http://www.w3.org/2001/XMLSchema#" + localName).getBytes(UTF_8);
     }
 }

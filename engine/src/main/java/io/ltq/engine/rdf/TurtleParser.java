@@ -1,22 +1,28 @@
 package io.ltq.engine.rdf;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.ltq.engine.rdf.Vocabulary.RDF_FIRST;
+import static io.ltq.engine.rdf.Vocabulary.RDF_NIL;
+import static io.ltq.engine.rdf.Vocabulary.RDF_REST;
+import static io.ltq.engine.rdf.Vocabulary.RDF_TYPE;
 
 /**
- * Parses <a href="https://www.w3.org/TR/turtle/#sec-grammar-grammar">RDF 1.1 Turtle</a> from bytes to term ids.
+ * Parses <a href="https://www.w3.org/TR/turtle/#sec-grammar-grammar">RDF 1.1 Turtle</a> and its
+ * relatives from bytes to term ids. The graph names of TriG and N-Quads are validated and dropped.
  *
  * <p>The scanners push each term onto a byte stack in {@link TermEncoding}. A subject stays there while its predicates
  * and objects are pushed and popped above it, and is interned only if one of its triples passes the predicate filter.
  * So no triple allocates anything, and an irrelevant one costs little more than scanning it.
  */
 final class TurtleParser {
-    static final int MAX_NESTING_DEPTH = 256;
+    private static final int BYTES_PER_PREFIX = 64;
 
-    private static final byte[] RDF_TYPE = encodeRdfIri("type");
-    private static final byte[] RDF_FIRST = encodeRdfIri("first");
-    private static final byte[] RDF_REST = encodeRdfIri("rest");
-    private static final byte[] RDF_NIL = encodeRdfIri("nil");
+    /** What a statement starts with: a name may also name a graph, and a property list may stand alone. */
+    private enum Subject {
+        NAME,
+        COLLECTION,
+        PROPERTY_LIST
+    }
 
     private final TurtleInput input = new TurtleInput();
     private final TermBuffer terms = new TermBuffer();
@@ -26,6 +32,7 @@ final class TurtleParser {
     private final TripleCollector collector;
     private final PredicateCache predicates;
 
+    private RdfSyntax syntax = RdfSyntax.TURTLE;
     private int anonymousNodeCount;
     private int nestingDepth;
 
@@ -38,7 +45,8 @@ final class TurtleParser {
         predicates.clearEntries();
     }
 
-    void parseBody(String url, byte[] body) {
+    void parseBody(String url, byte[] body, RdfSyntax bodySyntax) {
+        syntax = bodySyntax;
         input.resetTo(body);
         names.startDocument(url);
         terms.truncateTo(0);
@@ -73,9 +81,50 @@ final class TurtleParser {
             parsePrefixDirective(previousEnd, false);
         } else if (names.acceptKeyword("base", true)) {
             names.readBaseDirective();
+        } else if (allowsGraphs() && input.peekByte() == '{') {
+            parseGraphBlock();
+        } else if (allowsGraphs() && names.acceptKeyword("graph", true)) {
+            input.peekToken();
+            if (pushSubject() != Subject.NAME) {
+                throw input.createError("expected an IRI or a blank node as the graph's name");
+            }
+            parseGraphBlock();
         } else {
-            parseTriples();
-            input.expectToken('.');
+            parseTriplesOrGraph();
+        }
+    }
+
+    private void parseTriplesOrGraph() {
+        Subject subject = pushSubject();
+        if (input.peekToken() == '{' && subject == Subject.NAME && allowsGraphs()) {
+            parseGraphBlock();
+            return;
+        }
+        parseProperties(subject);
+        if (syntax == RdfSyntax.N_QUADS && (input.peekToken() == '<' || input.peekByte() == '_')) {
+            pushResource();
+        }
+        expectStatementEnd();
+    }
+
+    private void parseGraphBlock() {
+        input.expectToken('{');
+        while (!input.acceptToken('}')) {
+            popTerm(0);
+            parseProperties(pushSubject());
+            if (input.peekToken() != '}') {
+                expectStatementEnd();
+            }
+        }
+    }
+
+    private boolean allowsGraphs() {
+        return syntax == RdfSyntax.TURTLE || syntax == RdfSyntax.TRIG;
+    }
+
+    private void expectStatementEnd() {
+        if (!input.acceptToken('.')) {
+            throw input.createError("expected ',', ';' or '.'");
         }
     }
 
@@ -83,19 +132,26 @@ final class TurtleParser {
         prologues.invalidatePrologue();
         predicates.clearEntries();
         boolean isAbsolute = names.readPrefixDirective();
+        collector.reserveMemory(BYTES_PER_PREFIX + 2L * terms.getSize());
         if (endsWithDot) {
             input.expectToken('.');
         }
         prologues.addDirective(previousEnd, input.getPosition(), isAbsolute);
     }
 
-    private void parseTriples() {
-        if (input.peekByte() != '[') {
-            pushResource();
-        } else if (pushBracketedNode() && input.peekToken() == '.') {
-            return;
+    private Subject pushSubject() {
+        int first = input.peekByte();
+        if (first == '[') {
+            return pushBracketedNode() ? Subject.PROPERTY_LIST : Subject.NAME;
         }
-        parsePredicateObjectList(0);
+        pushResource();
+        return first == '(' ? Subject.COLLECTION : Subject.NAME;
+    }
+
+    private void parseProperties(Subject subject) {
+        if (subject != Subject.PROPERTY_LIST || (input.peekToken() != '.' && input.peekByte() != '}')) {
+            parsePredicateObjectList(0);
+        }
     }
 
     /** Parses the properties of the subject that is on top of the stack, from {@code subjectStart}. */
@@ -120,7 +176,7 @@ final class TurtleParser {
         while (input.acceptToken(';')) {
             hasSeparator = true;
         }
-        return hasSeparator && input.peekByte() != '.' && input.peekByte() != ']';
+        return hasSeparator && input.peekByte() != '.' && input.peekByte() != ']' && input.peekByte() != '}';
     }
 
     private int parsePredicate() {
@@ -211,9 +267,7 @@ final class TurtleParser {
 
     private void enterNesting() {
         input.skipBytes(1);
-        if (++nestingDepth > MAX_NESTING_DEPTH) {
-            throw ParseAbortedException.ofLimit("the nesting depth", MAX_NESTING_DEPTH);
-        }
+        TripleCollector.checkNestingDepth(++nestingDepth);
     }
 
     private void leaveNesting(char closingToken) {
@@ -226,11 +280,7 @@ final class TurtleParser {
     }
 
     private void popTerm(int start) {
-        collector.countExpandedBytes(terms.getSize() - start);
+        collector.chargeWork(terms.getSize() - start);
         terms.truncateTo(start);
-    }
-
-    private static byte[] encodeRdfIri(String localName) {
-        return ("http://www.w3.org/1999/02/22-rdf-syntax-ns#" + localName).getBytes(UTF_8);
     }
 }

@@ -5,9 +5,9 @@ import io.ltq.api.PodCredential;
 /** The requests of one query. One thread at a time calls it, and no method blocks. */
 public interface FetchSession extends AutoCloseable {
     /**
-     * Queues a GET of {@code url}, an http(s) IRI without a fragment, spelled as the data spelled it and possibly
-     * malformed. Unless the session is closed first, the listener receives exactly one result for {@code requestId}.
-     * Redirects are reported, not followed.
+     * Queues a GET of {@code url}, an http(s) IRI spelled as the data spelled it and possibly malformed. It has no
+     * fragment other than that of a {@link Representation}. Unless the session is closed first, the listener receives
+     * exactly one result for {@code requestId}. Redirects are reported, not followed.
      */
     void requestDocument(int requestId, String url, FetchPriority priority);
 

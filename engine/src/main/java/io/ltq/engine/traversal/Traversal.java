@@ -122,6 +122,9 @@ public final class Traversal {
      * until the responses to the others are processed.
      */
     public boolean sendRequests() {
+        if (loader.isBacklogged()) {
+            return false;
+        }
         int openedCount = 0;
         while (openedCount < REQUESTS_PER_BATCH && !extractor.hasWork() && openNextRequest()) {
             openedCount++;
@@ -188,6 +191,11 @@ public final class Traversal {
     /** Tells the fetcher of an extended deadline. */
     public void updateDeadline(long deadlineNanos) {
         loader.updateDeadline(deadlineNanos);
+    }
+
+    /** Returns the CPU time that the query's documents have taken on other threads since the last call. */
+    public long takeParserCpuNanos() {
+        return loader.takeParserCpuNanos();
     }
 
     public long getStepCount() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import io.ltq.engine.rdf.DocumentParser;
+import io.ltq.engine.rdf.ParseBudget;
 import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
@@ -39,6 +40,7 @@ public final class ParserBenchmark {
     private static final int VIEWER = 1_000;
     private static final int WARMUP_ROUNDS = 8;
     private static final int MEASURED_ROUNDS = 3;
+    private static final ParseBudget UNLIMITED = new ParseBudget(Long.MAX_VALUE, Long.MAX_VALUE, () -> 0, () -> false);
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** {@code parseFunction} returns the number of triples. */
@@ -96,10 +98,12 @@ public final class ParserBenchmark {
     private static long parseWithEngine(List<SourceDocument> documents) {
         DocumentParser parser = new DocumentParser(new TermDictionary(), PredicateFilter.ALL);
         IntArrayList triples = new IntArrayList();
+        JsonLdContexts contexts = JsonLdContexts.createWithoutRemoteContexts();
         long tripleCount = 0;
         for (SourceDocument document : documents) {
             triples.clear();
-            parser.parseDocument(document, JsonLdContexts.EMPTY, triples);
+            parser.scanDocument(document, contexts, UNLIMITED, triples);
+            parser.resolveTerms(triples);
             tripleCount += triples.size() / 3;
         }
         return tripleCount;

@@ -3,7 +3,6 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.apache.jena.riot.Lang;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,11 +32,11 @@ class DocumentParserTest {
 
     private static String writeSample(RdfSyntax syntax) {
         return switch (syntax) {
-            case TURTLE, N_TRIPLES -> TRIPLE + " .\n";
+            case TURTLE, N_TRIPLES, N3 -> TRIPLE + " .\n";
             case N_QUADS -> TRIPLE + " <https://pod.example/graph> .\n";
             case TRIG -> "<graph> {\n" + TRIPLE + " }";
-            case JSON_LD -> "{\n\"https://vocabulary.example/name\": \"Zoë\"}";
-            case RDF_XML -> RDF_XML;
+            case JSON_LD, ACTIVITY_STREAMS, JSON -> "{\"@context\": {},\n\"https://vocabulary.example/name\": \"Zoë\"}";
+            case RDF_XML, XML -> RDF_XML;
         };
     }
 
@@ -59,12 +59,96 @@ class DocumentParserTest {
                 .isInstanceOf(ParseResult.Malformed.class);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void rejectsInvalidUtf8WithItsLine(RdfSyntax syntax) {
+        String sample = writeSample(syntax);
+        long line = sample.substring(0, sample.indexOf('ë')).lines().count();
+        for (String parameters : List.of("", "; charset=us-ascii")) {
+            ParsedGraph parsed = ParsedGraph.parseBytes(
+                    syntax.getMediaType() + parameters, sample.getBytes(StandardCharsets.ISO_8859_1));
+            assertThat(parsed.result())
+                    .isInstanceOfSatisfying(
+                            ParseResult.Malformed.class,
+                            error -> assertThat(error.detail()).startsWith("line " + line + ", column "));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\ud800", "\\udc00\\ud800", "\\ud800a"})
+    void rejectsUnpairedSurrogateInJsonLd(String escapes) {
+        assertThat(ParsedGraph.parseText("application/ld+json", "{\"urn:p\": \"" + escapes + "\"}")
+                        .result())
+                .isInstanceOf(ParseResult.Malformed.class);
+    }
+
+    @Test
+    void namesPositionOfMissingSemicolon() {
+        assertThat(ParsedGraph.parseText("text/turtle", "<#it> <urn:a> 'é'\n  <urn:b> 2 .")
+                        .result())
+                .isEqualTo(new ParseResult.Malformed("line 2, column 3: expected ',', ';' or '.'"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "application/x-turtle|TURTLE",
+                "application/n3|N3",
+                "application/nquads|N_QUADS",
+                "text/xml|RDF_XML",
+                "text/turtle|TRIG"
+            })
+    void readsOtherMediaTypesInUse(String contentType, RdfSyntax syntax) {
+        ParsedGraph.parseText(contentType, writeSample(syntax)).assertIsomorphicTo(EXPECTED, contentType);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "application/xml|<rss><channel/></rss>",
+                "text/xml|not XML",
+                "application/xml|<RDF/>",
+                "application/json|{\"urn:p\": \"alice@id\"}",
+                "application/json|not JSON"
+            })
+    void findsNoRdfInOtherXmlAndJson(String contentType, String text) {
+        assertThat(ParsedGraph.parseText(contentType, text).result()).isEqualTo(new ParseResult.NotRdf(contentType));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{ <a> <b> <c> }", "{ <a> <b> <c> } => { <a> <b> <d> } .", "<a> <says> { <b> <c> <d> } ."})
+    void assertsNoFormulaOfN3(String text) {
+        assertThat(ParsedGraph.parseText("text/n3", text).result()).isInstanceOf(ParseResult.Malformed.class);
+    }
+
+    @Test
+    void impliesActivityStreamsContext() {
+        SourceDocument source = new SourceDocument(
+                ParsedGraph.BASE, "application/activity+json", "{\"name\": \"Zoë\"}".getBytes(UTF_8));
+        Map<String, String> contexts = Map.of(
+                "https://www.w3.org/ns/activitystreams",
+                "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");
+        ParsedGraph.parseSource(source, ParsedGraph.createContexts(contexts::get))
+                .assertIsomorphicTo(EXPECTED, "implied context");
+    }
+
+    @Test
+    void keepsBlankNodesOfRdfXmlApart() {
+        String xml = RDF_XML.replace(
+                "</rdf:RDF>",
+                "<rdf:Description rdf:nodeID='0000'><rdf:value rdf:nodeID='0001'/></rdf:Description></rdf:RDF>");
+        ParsedGraph.parseText("application/rdf+xml", xml)
+                .assertIsomorphicTo(ParsedGraph.parseWithJena(xml, Lang.RDFXML), xml);
+    }
+
     @Test
     void decodesDeclaredCharset() {
         byte[] body = writeSample(RdfSyntax.TURTLE).getBytes(StandardCharsets.ISO_8859_1);
         ParsedGraph.parseSource(
                         new SourceDocument(ParsedGraph.BASE, "text/turtle;charset=iso-8859-1", body),
-                        JsonLdContexts.EMPTY)
+                        ParsedGraph.NO_CONTEXTS)
                 .assertIsomorphicTo(EXPECTED, "Latin-1");
     }
 
@@ -75,9 +159,9 @@ class DocumentParserTest {
                 dictionary, PredicateFilter.of(dictionary, IntList.of(dictionary.internIri("urn:kept"))));
         IntArrayList triples = new IntArrayList();
         for (String url : List.of("https://pod.example/1", "https://pod.example/2", "https://pod.example/1")) {
-            parser.parseDocument(
+            ParsedGraph.parseInto(
+                    parser,
                     new SourceDocument(url, "text/turtle", "_:b0 <urn:dropped> 1; <urn:kept> [].".getBytes(UTF_8)),
-                    JsonLdContexts.EMPTY,
                     triples);
         }
         assertThat(triples.toIntArray()).containsExactly(2, 1, 3, 4, 1, 5, 2, 1, 3);
@@ -87,12 +171,13 @@ class DocumentParserTest {
     void forgetsPrefixesBetweenDocuments() {
         DocumentParser parser = new DocumentParser(new TermDictionary(), PredicateFilter.ALL);
         List<ParseResult> results = Stream.of("PREFIX p: <urn:> p:a p:b p:c.", "p:a p:b p:c.")
-                .map(text -> parser.parseDocument(
+                .map(text -> ParsedGraph.parseInto(
+                        parser,
                         new SourceDocument(ParsedGraph.BASE, "text/turtle", text.getBytes(UTF_8)),
-                        JsonLdContexts.EMPTY,
                         new IntArrayList()))
                 .toList();
-        assertThat(results).containsExactly(ParseResult.PARSED, new ParseResult.Malformed("line 1: undeclared prefix"));
+        assertThat(results)
+                .containsExactly(ParseResult.PARSED, new ParseResult.Malformed("line 1, column 3: undeclared prefix"));
     }
 
     @Test
@@ -101,12 +186,12 @@ class DocumentParserTest {
                 ParsedGraph.BASE,
                 "application/ld+json",
                 "{\"@context\": \"/context\", \"name\": \"Zoë\"}".getBytes(UTF_8));
-        assertThat(ParsedGraph.parseSource(source, JsonLdContexts.EMPTY).result())
-                .isEqualTo(new ParseResult.NeedsContext("https://pod.example/context"));
-        Map<String, byte[]> contexts = Map.of(
-                "https://pod.example/context",
-                "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}".getBytes(UTF_8));
-        ParsedGraph.parseSource(source, new JsonLdContexts(contexts::get)).assertIsomorphicTo(EXPECTED, "with context");
+        assertThat(ParsedGraph.parseSource(source, ParsedGraph.NO_CONTEXTS).result())
+                .isEqualTo(new ParseResult.NeedsContext("https://pod.example/context", "line 1, column 14"));
+        Map<String, String> contexts =
+                Map.of("https://pod.example/context", "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");
+        ParsedGraph.parseSource(source, ParsedGraph.createContexts(contexts::get))
+                .assertIsomorphicTo(EXPECTED, "with context");
     }
 
     @Test
@@ -116,15 +201,15 @@ class DocumentParserTest {
                 {"@context": "c%201", "@id": "#it", "link": {"@id": "a\\u00252Fb$1#%41"},
                  "urn:%41": ["$1 or 5% of $$0 🧪", 12]}
                 """;
-        Map<String, byte[]> contexts = Map.of(
-                "https://pod.example/my%20notes/c%201", "{\"@context\": {\"@vocab\": \"urn:$1%20\"}}".getBytes(UTF_8));
+        Map<String, String> contexts =
+                Map.of("https://pod.example/my%20notes/c%201", "{\"@context\": {\"@vocab\": \"urn:$1%20\"}}");
         Graph expected = ParsedGraph.parseWithJena(
                 "BASE <" + url + "> <#it> <urn:$1%20link> <a%2Fb$1#%41> ; <urn:%41> '$1 or 5% of $$0 🧪', 12 .",
                 Lang.TURTLE);
 
         ParsedGraph.parseSource(
                         new SourceDocument(url, "application/ld+json", json.getBytes(UTF_8)),
-                        new JsonLdContexts(contexts::get))
+                        ParsedGraph.createContexts(contexts::get))
                 .assertIsomorphicTo(expected, json);
     }
 
@@ -150,7 +235,7 @@ class DocumentParserTest {
                 .toUri();
         assertThat(ParsedGraph.parseText("application/ld+json", "{\"@context\": \"" + file + "\", \"name\": 1}")
                         .result())
-                .isInstanceOf(ParseResult.Malformed.class);
+                .isInstanceOf(ParseResult.NeedsContext.class);
         String xml = "<!DOCTYPE r [<!ENTITY e SYSTEM '" + file + "'>]>" + RDF_XML.replace("Zoë", "&e;");
         assertThat(ParsedGraph.parseText("application/rdf+xml", xml).graph().toString())
                 .doesNotContain("secret");
@@ -160,9 +245,15 @@ class DocumentParserTest {
     void refusesDeepNestingAndPrefixExpansion() {
         String nested = "<a> <b> " + "[ <b> ".repeat(100_000) + "1" + "]".repeat(100_000) + ".";
         String expanding = "PREFIX : <urn:" + "x".repeat(100_000) + "> :a :b " + ":c,".repeat(10_000) + ":d.";
+        String expandingXml = RDF_XML.replace(
+                        "<name ", "<name xmlns:n='urn:" + "x".repeat(900) + "' rdf:parseType='Literal' ")
+                .replace("Zoë", "<n:a/>".repeat(100_000));
         assertThat(List.of(
                         ParsedGraph.parseText("text/turtle", nested),
                         ParsedGraph.parseText("application/trig", nested),
+                        ParsedGraph.parseText("application/ld+json", "[".repeat(100_000)),
+                        ParsedGraph.parseText("application/rdf+xml", "<a xmlns='urn:'>" + "<b>".repeat(100_000)),
+                        ParsedGraph.parseText("application/rdf+xml", expandingXml),
                         ParsedGraph.parseText("text/turtle", expanding)))
                 .extracting(ParsedGraph::result)
                 .hasOnlyElementsOfType(ParseResult.TooLarge.class);
@@ -171,7 +262,8 @@ class DocumentParserTest {
     @Test
     void registersNoDatatypeGlobally() {
         String datatype = "https://vocabulary.example/unregistered";
-        ParsedGraph parsed = ParsedGraph.parseText(RdfSyntax.N_QUADS.getMediaType(), TRIPLE + "^^<" + datatype + "> .");
+        ParsedGraph parsed = ParsedGraph.parseText(
+                "application/rdf+xml", RDF_XML.replace("<name ", "<name rdf:datatype='" + datatype + "' "));
         assertThat(parsed.graph().find().next().getObject().getLiteralDatatypeURI())
                 .isEqualTo(datatype);
         assertThat(TypeMapper.getInstance().getTypeByName(datatype)).isNull();

@@ -3,20 +3,18 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.execution.EngineConfig;
-import io.ltq.engine.rdf.jsonld.JsonLdContexts;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class IndexedDocumentTest {
     private static SourceDocument generateDocument() {
@@ -31,8 +29,9 @@ class IndexedDocumentTest {
 
     @Test
     void findsSameTriplesAsScanForEveryPattern() {
-        IndexedDocument document = new IndexedDocument(generateDocument(), JsonLdContexts.EMPTY);
-        Graph expected = ParsedGraph.parseSource(generateDocument(), JsonLdContexts.EMPTY)
+        IndexedDocument document =
+                new IndexedDocument(generateDocument(), ParsedGraph.NO_CONTEXTS, null, Long.MAX_VALUE, () -> false);
+        Graph expected = ParsedGraph.parseSource(generateDocument(), ParsedGraph.NO_CONTEXTS)
                 .graph();
         TermDictionary dictionary = new TermDictionary();
         List<Node> nodes = new ArrayList<>(List.of(Node.ANY));
@@ -56,56 +55,44 @@ class IndexedDocumentTest {
     }
 
     @Test
-    void dividesItsSizeAmongHoldersAndCancelsIndexingWithoutAny() {
-        List<Runnable> tasks = new ArrayList<>();
-        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, tasks::add, System::nanoTime);
-        SourceDocument source = generateDocument();
-        DocumentIndexCache.SharedIndex first = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
-        DocumentIndexCache.SharedIndex second = cache.acquireIndex(source, new byte[32], null, JsonLdContexts.EMPTY);
-        assertThat(tasks).hasSize(1);
-        assertThat(first.getBytesPerHolder()).isEqualTo(source.body().length / 2);
-
-        first.releaseIndex();
-        assertThat(second.getBytesPerHolder()).isEqualTo(source.body().length);
-        assertThat(second.getFuture()).isNotDone();
-
-        second.releaseIndex();
-        assertThat(second.getFuture()).isCancelled();
+    void retainsOnlyTheGivenPredicates() {
+        SourceDocument source = createLargeDocument(RdfSyntax.TURTLE);
+        PredicateSet predicates = PredicateSet.of(List.of("urn:other".getBytes(UTF_8)));
+        IndexedDocument document =
+                new IndexedDocument(source, ParsedGraph.NO_CONTEXTS, predicates, 1 << 20, () -> false);
+        assertThat(document.getParseResult()).isEqualTo(ParseResult.PARSED);
+        assertThat(document.getRetainedBytes()).isLessThan(4096);
     }
 
-    @Test
-    void sharesIndexOnlyWithinOneScope() {
-        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run, System::nanoTime);
-        Function<String, IndexedDocument> index = user -> getIndex(cache, user);
-        assertThat(index.apply(null)).isSameAs(index.apply(null)).isNotSameAs(index.apply("alice"));
-        assertThat(index.apply("alice")).isNotSameAs(index.apply("bob"));
+    @ParameterizedTest
+    @EnumSource(names = {"TURTLE", "JSON_LD", "RDF_XML"})
+    void stopsAtItsMemoryLimit(RdfSyntax syntax) {
+        IndexedDocument document =
+                new IndexedDocument(createLargeDocument(syntax), ParsedGraph.NO_CONTEXTS, null, 1 << 20, () -> false);
+        assertThat(document.getParseResult()).isEqualTo(ParseResult.OVER_BUDGET);
+        assertThat(document.getRetainedBytes()).isLessThan(4096);
     }
 
-    @Test
-    void expiresAnIndexFiveMinutesAfterItsLastUse() {
-        AtomicLong nanos = new AtomicLong();
-        DocumentIndexCache cache = new DocumentIndexCache(1 << 20, Runnable::run, nanos::get);
-        IndexedDocument first = getIndex(cache, "alice");
-        for (int useCount = 0; useCount < 2; useCount++) {
-            nanos.addAndGet(Duration.ofMinutes(4).toNanos());
-            assertThat(getIndex(cache, "alice")).isSameAs(first);
-        }
-
-        nanos.addAndGet(Duration.ofMinutes(5).toNanos());
-        assertThat(getIndex(cache, "alice")).isNotSameAs(first);
+    @ParameterizedTest
+    @EnumSource(names = {"TURTLE", "JSON_LD", "RDF_XML"})
+    void stopsWhenCancelledWhileParsing(RdfSyntax syntax) {
+        AtomicInteger checkCount = new AtomicInteger();
+        IndexedDocument document = new IndexedDocument(
+                createLargeDocument(syntax),
+                ParsedGraph.NO_CONTEXTS,
+                null,
+                Long.MAX_VALUE,
+                () -> checkCount.incrementAndGet() == 20);
+        assertThat(document.getParseResult()).isEqualTo(ParseResult.OVER_BUDGET);
+        assertThat(checkCount).hasValue(20);
     }
 
-    @Test
-    void keepsNoIndexWithACacheLimitOfZero() {
-        long maxBytes = EngineConfig.DEFAULT.limitIndexCache(0).documentIndexCacheBytes();
-        DocumentIndexCache cache = new DocumentIndexCache(maxBytes, Runnable::run, System::nanoTime);
-        assertThat(getIndex(cache, null)).isNotSameAs(getIndex(cache, null));
-    }
-
-    private static IndexedDocument getIndex(DocumentIndexCache cache, String user) {
-        DocumentIndexCache.SharedIndex shared =
-                cache.acquireIndex(generateDocument(), new byte[32], user, JsonLdContexts.EMPTY);
-        shared.releaseIndex();
-        return shared.getFuture().join();
+    private static SourceDocument createLargeDocument(RdfSyntax syntax) {
+        String text = switch (syntax) {
+            case JSON_LD -> "[" + "{\"urn:p\": {}},".repeat(50_000) + "{}]";
+            case RDF_XML -> "<a xmlns='urn:'>" + "<p><b/></p>".repeat(50_000) + "</a>";
+            default -> "[] <urn:p> [] .".repeat(50_000);
+        };
+        return new SourceDocument(ParsedGraph.BASE, syntax.getMediaType(), text.getBytes(UTF_8));
     }
 }

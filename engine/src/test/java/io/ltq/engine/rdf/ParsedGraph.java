@@ -5,25 +5,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Function;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
+import org.apache.jena.riot.RDFParserBuilder;
 import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.apache.jena.sparql.graph.GraphFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The output of {@link DocumentParser} as a Jena graph. */
 record ParsedGraph(ParseResult result, Graph graph) {
     static final String BASE = "https://pod.example/posts/2027/1?page=2";
+    static final JsonLdContexts NO_CONTEXTS = JsonLdContexts.createWithoutRemoteContexts();
+
+    private static final ParseBudget UNLIMITED = new ParseBudget(Long.MAX_VALUE, Long.MAX_VALUE, () -> 0, () -> false);
 
     static ParsedGraph parseText(String contentType, String text) {
-        return parseSource(new SourceDocument(BASE, contentType, text.getBytes(UTF_8)), JsonLdContexts.EMPTY);
+        return parseBytes(contentType, text.getBytes(UTF_8));
+    }
+
+    static ParsedGraph parseBytes(String contentType, byte[] body) {
+        return parseSource(new SourceDocument(BASE, contentType, body), NO_CONTEXTS);
+    }
+
+    /** Returns contexts whose bodies {@code textByUrl} gives. */
+    static JsonLdContexts createContexts(Function<String, @Nullable String> textByUrl) {
+        return new JsonLdContexts(url -> {
+            String text = textByUrl.apply(url);
+            return text == null ? null : new JsonLdContexts.RemoteContext(url, text.getBytes(UTF_8));
+        });
+    }
+
+    /** Appends the term ids of {@code source} to {@code triples}. */
+    static ParseResult parseInto(DocumentParser parser, SourceDocument source, IntArrayList triples) {
+        return parseInto(parser, source, NO_CONTEXTS, triples);
+    }
+
+    private static ParseResult parseInto(
+            DocumentParser parser, SourceDocument source, JsonLdContexts contexts, IntArrayList triples) {
+        ParseResult result = parser.scanDocument(source, contexts, UNLIMITED, triples);
+        parser.resolveTerms(triples);
+        return result;
     }
 
     static ParsedGraph parseSource(SourceDocument source, JsonLdContexts contexts) {
         TermDictionary dictionary = new TermDictionary();
         IntArrayList triples = new IntArrayList();
-        ParseResult result =
-                new DocumentParser(dictionary, PredicateFilter.ALL).parseDocument(source, contexts, triples);
+        ParseResult result = parseInto(new DocumentParser(dictionary, PredicateFilter.ALL), source, contexts, triples);
         Graph graph = GraphFactory.createDefaultGraph();
         for (int index = 0; index < triples.size(); index += 3) {
             graph.add(
@@ -40,11 +69,16 @@ record ParsedGraph(ParseResult result, Graph graph) {
     }
 
     static Graph parseWithJena(String text, Lang language) {
-        return RDFParser.fromString(text, language)
+        return mergeGraphs(RDFParser.fromString(text, language)
                 .base(BASE)
                 .checking(false)
-                .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
-                .toGraph();
+                .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging));
+    }
+
+    static Graph mergeGraphs(RDFParserBuilder parser) {
+        Graph graph = GraphFactory.createDefaultGraph();
+        parser.toDatasetGraph().stream().forEach(quad -> graph.add(quad.asTriple()));
+        return graph;
     }
 
     void assertIsomorphicTo(Graph expected, String description) {

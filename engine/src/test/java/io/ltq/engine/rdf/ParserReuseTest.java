@@ -3,7 +3,6 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Random;
@@ -39,9 +38,9 @@ class ParserReuseTest {
             SourceDocument document =
                     new SourceDocument("https://pod.test/" + index + "/", "text/turtle", text.getBytes(UTF_8));
             DocumentParser newParser = new DocumentParser(dictionary, PredicateFilter.ALL);
-            assertThat(reusedParser.scanDocument(document, JsonLdContexts.EMPTY, actual))
+            assertThat(reusedParser.scanDocument(document, ParsedGraph.NO_CONTEXTS, ParseBudget.EVENT_LOOP, actual))
                     .as("%s", text)
-                    .isEqualTo(newParser.parseDocument(document, JsonLdContexts.EMPTY, expected));
+                    .isEqualTo(ParsedGraph.parseInto(newParser, document, expected));
         }
         reusedParser.resolveTerms(actual);
         assertThat(actual.toIntArray()).hasSizeGreaterThan(1_000).isEqualTo(expected.toIntArray());

@@ -3,7 +3,6 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -23,7 +22,8 @@ class TripleBlockTest {
         for (int seed = 0; seed < 2_000; seed++) {
             Random random = new Random(seed);
             // The padding keeps the block smaller than its body.
-            SourceDocument document = createTurtle(URL, TurtleFuzzTest.generateDocument(random) + " ".repeat(20_000));
+            SourceDocument document =
+                    createTurtle(URL, TurtleFuzzTest.generateDocument(random, true) + " ".repeat(20_000));
             IntArrayList allTriples = parseBody(document, PredicateFilter.ALL);
             for (int query = 0; query < 2; query++) {
                 IntArrayList predicates = IntArrayList.toList(IntStream.range(0, allTriples.size() / 3)
@@ -58,7 +58,7 @@ class TripleBlockTest {
         assertThat(writeBlock(createTurtle(URL, triple + " <"), 1))
                 .as("malformed")
                 .isNull();
-        assertThat(writeBlock(createTurtle(URL, triple + " ".repeat(IndexedDocument.MIN_BODY_BYTES)), 1))
+        assertThat(writeBlock(createTurtle(URL, triple + " ".repeat(TripleBlockWriter.MAX_BODY_BYTES)), 1))
                 .as("large body")
                 .isNull();
         assertThat(writeBlock(createTurtle(URL + "n".repeat(TripleBlock.MAX_TERM_BYTES), triple), 1))
@@ -67,9 +67,35 @@ class TripleBlockTest {
         assertThat(writeBlock(createTurtle(URL, "PREFIX : <urn:" + "n".repeat(500) + "> :a <urn:p0> :b, :c ."), 1))
                 .as("large block")
                 .isNull();
-        assertThat(writeBlock(new SourceDocument(URL, "application/trig", triple.getBytes(UTF_8)), 1))
-                .as("other syntax")
+        assertThat(writeBlock(new SourceDocument(URL, "application/rdf+xml", "<a/>".getBytes(UTF_8)), 1))
+                .as("RDF/XML")
                 .isNull();
+        assertThat(writeBlock(createJsonLd("{\"@context\": \"context\", \"urn:p0\": 1}"), 1))
+                .as("remote context")
+                .isNull();
+    }
+
+    @Test
+    void projectsJsonLdAndLargeTurtle() {
+        String json = "{'@context': {'p': 'urn:p0'}, '@id': '#it', 'p': [1, {'@id': '#other', 'p': 2}, 3], 'urn:q': 4}";
+        assertThat(assertBlockAgrees(createJsonLd(json.replace('\'', '"')), createFilter(1)))
+                .isEqualTo(4);
+        SourceDocument large = createTurtle(URL, "<#it> <urn:p0> 1 ." + "<#it> <urn:dropped> 2 .".repeat(20_000));
+        assertThat(assertBlockAgrees(large, createFilter(1))).isOne();
+    }
+
+    @Test
+    void reusesBlockOfLargeBodyOnlyForSameUrlAndPredicates() {
+        SourceDocument document = createTurtle(URL, "<a> <urn:p0> 1; <urn:p1> 2 ." + " ".repeat(20_000));
+        PredicateFilter filter = createFilter(1);
+        assertThat(writer.writeBlock(document, filter.getPredicates()))
+                .isSameAs(writer.writeBlock(document, filter.getPredicates()));
+        assertBlockAgrees(new SourceDocument("https://other.test/", "text/turtle", document.body()), filter);
+        assertThat(assertBlockAgrees(document, createFilter(2))).isEqualTo(2);
+    }
+
+    private static SourceDocument createJsonLd(String text) {
+        return new SourceDocument(URL, "application/ld+json", text.getBytes(UTF_8));
     }
 
     /** Returns the number of triples. */
@@ -87,7 +113,7 @@ class TripleBlockTest {
 
     private IntArrayList parseBody(SourceDocument document, PredicateFilter filter) {
         IntArrayList triples = new IntArrayList();
-        new DocumentParser(dictionary, filter).parseDocument(document, JsonLdContexts.EMPTY, triples);
+        ParsedGraph.parseInto(new DocumentParser(dictionary, filter), document, triples);
         return triples;
     }
 

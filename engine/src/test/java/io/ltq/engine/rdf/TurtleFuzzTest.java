@@ -1,14 +1,14 @@
 package io.ltq.engine.rdf;
 
+import static io.ltq.engine.rdf.Fuzzing.pickOne;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.irix.IRIException;
@@ -16,9 +16,10 @@ import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.RiotException;
 import org.apache.jena.riot.system.ErrorHandlerFactory;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the Turtle parser with Jena's on seeded random documents. */
+/** Compares the Turtle parser with Jena's on seeded random documents, with and without the graphs of TriG. */
 class TurtleFuzzTest {
     private static final List<String> DIRECTIVES = List.of(
             "@prefix ex: <other/> .",
@@ -75,53 +76,51 @@ class TurtleFuzzTest {
             "false");
     private static final List<String> SEPARATORS = List.of(" ", " ", "\n", "\r\n", "\t", " # a \"comment\" .\n");
 
-    @Test
-    void agreesWithJenaOnValidDocuments() {
-        for (int seed = 0; seed < 3_000; seed++) {
-            String text = generateDocument(new Random(seed));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void agreesWithJenaOnValidDocuments(boolean hasGraphs) {
+        Fuzzing.runSeeds(2_000, (random, seed) -> {
+            String text = generateDocument(random, hasGraphs);
             ParsedGraph.parseText("text/turtle", text)
-                    .assertIsomorphicTo(ParsedGraph.parseWithJena(text, Lang.TURTLE), "seed=" + seed + "\n" + text);
-        }
+                    .assertIsomorphicTo(
+                            ParsedGraph.parseWithJena(text, hasGraphs ? Lang.TRIG : Lang.TURTLE), seed + "\n" + text);
+        });
     }
 
     /** Jena tolerates some violations of the grammar, so only what both parsers accept can be compared. */
-    @Test
-    void rejectsMutatedDocumentsOrAgreesWithJena() {
-        int comparedCount = 0;
-        for (int seed = 0; seed < 8_000; seed++) {
-            Random random = new Random(seed);
-            byte[] body = generateDocument(random).getBytes(UTF_8);
-            body[random.nextInt(body.length)] =
-                    random.nextBoolean() ? body[random.nextInt(body.length)] : (byte) random.nextInt();
-            byte[] mutated = Arrays.copyOf(body, random.nextInt(4) == 0 ? random.nextInt(body.length) : body.length);
-            ParsedGraph parsed = ParsedGraph.parseSource(
-                    new SourceDocument(ParsedGraph.BASE, "text/turtle", mutated), JsonLdContexts.EMPTY);
-            if (parsed.result() instanceof ParseResult.Malformed) {
-                assertThat(parsed.graph().size()).as("seed=" + seed).isZero();
-                continue;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsMutatedDocumentsOrAgreesWithJena(boolean hasGraphs) {
+        AtomicInteger comparedCount = new AtomicInteger();
+        int seedCount = Fuzzing.runSeeds(8_000, (random, seed) -> {
+            byte[] body =
+                    Fuzzing.mutateBytes(generateDocument(random, hasGraphs).getBytes(UTF_8), random);
+            ParsedGraph parsed = ParsedGraph.parseBytes("text/turtle", body);
+            if (parsed.result() instanceof ParseResult.Malformed error) {
+                assertThat(parsed.graph().size()).as(seed).isZero();
+                assertThat(error.detail()).as(seed).matches("line \\d+, column \\d+: .+");
+                return;
             }
-            String text = new String(mutated, UTF_8);
-            Optional<Graph> expected = parseWithoutWarnings(text);
-            if (expected.isPresent()) {
-                parsed.assertIsomorphicTo(expected.get(), "seed=" + seed + "\n" + text);
-                comparedCount++;
-            }
-        }
-        assertThat(comparedCount).isGreaterThan(1_200);
+            String text = new String(body, UTF_8);
+            parseWithoutWarnings(text).ifPresent(expected -> {
+                parsed.assertIsomorphicTo(expected, seed + "\n" + text);
+                comparedCount.incrementAndGet();
+            });
+        });
+        assertThat(comparedCount).hasValueGreaterThan(seedCount / 8);
     }
 
     private static Optional<Graph> parseWithoutWarnings(String text) {
         try {
-            return Optional.of(RDFParser.fromString(text, Lang.TURTLE)
+            return Optional.of(ParsedGraph.mergeGraphs(RDFParser.fromString(text, Lang.TRIG)
                     .base(ParsedGraph.BASE)
-                    .errorHandler(ErrorHandlerFactory.errorHandlerStrictNoLogging)
-                    .toGraph());
+                    .errorHandler(ErrorHandlerFactory.errorHandlerStrictNoLogging)));
         } catch (RiotException | IRIException e) {
             return Optional.empty();
         }
     }
 
-    static String generateDocument(Random random) {
+    static String generateDocument(Random random, boolean hasGraphs) {
         List<String> tokens = new ArrayList<>();
         for (String prefix : List.of("ex", "", "a", "true", "p.q", "base")) {
             tokens.add("@prefix " + prefix + ": <ns" + tokens.size() + "/> .");
@@ -130,14 +129,35 @@ class TurtleFuzzTest {
             if (random.nextInt(4) == 0) {
                 tokens.add(pickOne(DIRECTIVES, random));
             }
-            addResource(tokens, random, 2);
-            addProperties(tokens, random, 2);
-            tokens.add(".");
+            if (hasGraphs && random.nextBoolean()) {
+                addGraph(tokens, random);
+            } else {
+                addTriples(tokens, random);
+                tokens.add(".");
+            }
         }
         return tokens.stream()
                 .map(token -> token + pickOne(SEPARATORS, random))
                 .collect(Collectors.joining())
                 .replaceAll(random.nextBoolean() ? " ([.;,])" : "([.])", "$1");
+    }
+
+    private static void addGraph(List<String> tokens, Random random) {
+        if (random.nextBoolean()) {
+            tokens.add(pickOne(List.of("", "GRAPH", "graph"), random));
+            addResource(tokens, random, 0);
+        }
+        tokens.add("{");
+        for (int count = random.nextInt(3); count > 0; count--) {
+            addTriples(tokens, random);
+            tokens.add(count > 1 || random.nextBoolean() ? "." : "");
+        }
+        tokens.add("}");
+    }
+
+    private static void addTriples(List<String> tokens, Random random) {
+        addResource(tokens, random, 2);
+        addProperties(tokens, random, 2);
     }
 
     private static void addProperties(List<String> tokens, Random random, int depth) {
@@ -179,9 +199,5 @@ class TurtleFuzzTest {
             }
             tokens.add(")");
         }
-    }
-
-    private static String pickOne(List<String> choices, Random random) {
-        return choices.get(random.nextInt(choices.size()));
     }
 }

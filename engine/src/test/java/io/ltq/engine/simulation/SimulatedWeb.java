@@ -12,6 +12,7 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.Representation;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -25,7 +26,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 
-/** An in-memory web on the simulated clock. It keeps every body that it served, so that answers can be checked. */
+/**
+ * An in-memory web on the simulated clock. It keeps every body that it served, so that answers can be checked. A path
+ * includes the fragment of its {@link Representation}.
+ */
 public final class SimulatedWeb implements DocumentFetcher {
     public static final String ORIGIN = "https://pods.test/";
     public static final String PREFIXES = "PREFIX : <urn:ex:> PREFIX ldp: <http://www.w3.org/ns/ldp#> ";
@@ -127,7 +131,7 @@ public final class SimulatedWeb implements DocumentFetcher {
         if (!(result instanceof FetchResult.Fetched fetched)) {
             return result;
         }
-        servedVersions.put(url + " " + HexFormat.of().formatHex(fetched.sha256()), fetched);
+        servedVersions.put(url.split("#", 2)[0] + " " + HexFormat.of().formatHex(fetched.sha256()), fetched);
         FetchResult.Fetched document = new FetchResult.Fetched(
                 fetched.body(),
                 fetched.contentType(),
@@ -139,7 +143,7 @@ public final class SimulatedWeb implements DocumentFetcher {
         if (fetched.isAnonymousCopy()) {
             return document.asAnonymousCopy();
         }
-        return requestedPaths.size() % 2 == 0
+        return requestedPaths.size() % 2 == 0 || Representation.ofUrl(url) != Representation.RDF
                 ? document
                 : document.projectTriples(url, context.predicates(), blockWriter);
     }

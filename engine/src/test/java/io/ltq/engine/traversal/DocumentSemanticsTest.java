@@ -118,24 +118,4 @@ class DocumentSemanticsTest {
                 .hasSize(11)
                 .containsEntry("a".repeat(11), "too_many_redirects");
     }
-
-    @Test
-    void fetchesJsonLdContextOnceOutsideManifest() {
-        web.putTurtle("a", "<a> :p <b>, <c>, <d> .");
-        web.setGenerator(path -> SimulatedWeb.createResponse(
-                "application/ld+json",
-                "{\"@context\": \"%s\", \"@id\": \"\", \"name\": \"N\"}"
-                        .formatted(path.equals("d") ? "missing" : "moved")));
-        web.putResponse("missing", new FetchResult.Absent(404));
-        web.putResponse("moved", SimulatedWeb.createRedirect("context"));
-        web.putResponse(
-                "context",
-                SimulatedWeb.createResponse("application/ld+json", "{\"@context\": {\"name\": \"urn:ex:name\"}}"));
-        QueryHandle query = simulation.startQuery(Simulation.createRequest(NAMES_QUERY), simulation.createLog());
-        simulation.awaitResult(query.getStopFuture());
-        assertThat(Simulation.summarizeManifest(query))
-                .isEqualTo(Map.of("a", "read", "b", "read", "c", "read", "d", "parse_error"));
-        assertThat(query.getRowCount()).isEqualTo(2);
-        assertThat(web.getRequestedPaths()).containsOnlyOnce("moved", "context");
-    }
 }

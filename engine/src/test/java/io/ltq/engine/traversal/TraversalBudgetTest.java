@@ -91,7 +91,9 @@ class TraversalBudgetTest {
         FetchResult.Fetched hub = (FetchResult.Fetched) SimulatedWeb.createTurtle(createLinks("hub", "hub/", 60_000));
         web.putResponse("hub", hub);
         SourceDocument source = new SourceDocument(SimulatedWeb.ORIGIN + "hub", hub.contentType(), hub.body());
-        long indexBytes = new IndexedDocument(source, JsonLdContexts.EMPTY).getRetainedBytes();
+        long indexBytes = new IndexedDocument(
+                        source, JsonLdContexts.createWithoutRemoteContexts(), null, Long.MAX_VALUE, () -> false)
+                .getRetainedBytes();
         QueryRequest.Builder request =
                 Simulation.createRequest(POSTS_QUERY).setMaxDocuments(100).setTimeoutMs(5_000);
         List<QueryHandle> queries =

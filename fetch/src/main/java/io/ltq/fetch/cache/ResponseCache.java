@@ -37,7 +37,7 @@ public final class ResponseCache {
 
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
-        PodResponse response = responses.getIfPresent(new Key(url.text(), scope));
+        PodResponse response = responses.getIfPresent(new Key(url.getCacheKey(), scope));
         return response != null && response.rules().uniform() == rules.uniform() ? response : null;
     }
 
@@ -45,13 +45,13 @@ public final class ResponseCache {
         responses
                 .asMap()
                 .merge(
-                        new Key(url.text(), response.scope()),
+                        new Key(url.getCacheKey(), response.scope()),
                         response,
                         (stored, added) -> added.sentAtNanos() - stored.sentAtNanos() >= 0 ? added : stored);
     }
 
     public void removeResponse(DocumentUrl url, CredentialScope scope) {
-        responses.invalidate(new Key(url.text(), scope));
+        responses.invalidate(new Key(url.getCacheKey(), scope));
     }
 
     public long getSizeBytes() {

@@ -9,11 +9,13 @@ import io.ltq.api.Access;
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.LinkField;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
@@ -43,9 +45,13 @@ public final class ResponseInterpreter {
     private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
 
     /** Returns whether the body is data. The RDF body of an error status is not. */
-    public boolean hasRdfBody(ResponseHead head) {
+    public boolean hasRdfBody(DocumentUrl url, ResponseHead head) {
         String contentType = getContentType(head);
-        if (!contentType.equals(lastRdfContentType)) {
+        if (url.representation() == Representation.JSON_LD_CONTEXT) {
+            if (findContextAlternate(url, head) != null) {
+                return false;
+            }
+        } else if (!contentType.equals(lastRdfContentType)) {
             if (RdfSyntax.findByContentType(contentType) == null) {
                 return false;
             }
@@ -82,7 +88,12 @@ public final class ResponseInterpreter {
             return createDocument(request, new Body(stored.body(), stored.sha256()), metadata);
         }
         FetchResult result = switch (status) {
-            case 200, 203, 204 -> new FetchResult.NotRdf(getContentType(head));
+            case 200, 203, 204 -> {
+                String alternate = findContextAlternate(request.url(), head);
+                yield alternate == null
+                        ? new FetchResult.NotRdf(getContentType(head))
+                        : new FetchResult.Redirected(alternate);
+            }
             case 301, 302, 303, 307, 308 -> resolveRedirect(request.url(), head);
             case 401 ->
                 request.scope().isAnonymous()
@@ -158,6 +169,17 @@ public final class ResponseInterpreter {
         return target == null
                 ? new FetchResult.Missed(Reason.HTTP_ERROR, head.getStatus())
                 : new FetchResult.Redirected(target);
+    }
+
+    /** Returns the JSON-LD document that stands for a context which is not JSON (JSON-LD 1.1, section 6.2), or null. */
+    private @Nullable String findContextAlternate(DocumentUrl url, ResponseHead head) {
+        String links = url.representation() == Representation.JSON_LD_CONTEXT ? head.getField(Field.LINK) : null;
+        if (links == null || RdfSyntax.isJson(getContentType(head))) {
+            return null;
+        }
+        return LinkField.findAlternate(links, RdfSyntax.JSON_LD.getMediaType())
+                .map(reference -> resolveReference(url, reference))
+                .orElse(null);
     }
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */

@@ -61,13 +61,16 @@ public final class UrlHistory {
     /** Returns the time since the last response for {@code url}, or {@link Long#MAX_VALUE} if none is remembered. */
     public long getResponseAgeMillis(DocumentUrl url) {
         int slot = getSlot(url);
-        return slots[slot + URL_HASH] == url.text().hashCode() ? getAgeMillis(slot + RESPONSE_TIME) : Long.MAX_VALUE;
+        return slots[slot + URL_HASH] == url.getCacheKey().hashCode()
+                ? getAgeMillis(slot + RESPONSE_TIME)
+                : Long.MAX_VALUE;
     }
 
     /** Returns whether a response for {@code url} is remembered as stored: an anonymous one if {@code scope} is, else another. */
     public boolean wasStored(DocumentUrl url, CredentialScope scope) {
         int slot = getSlot(url);
-        return slots[slot + URL_HASH] == url.text().hashCode() && (slots[slot + FLAGS] & getStoredFlag(scope)) != 0;
+        return slots[slot + URL_HASH] == url.getCacheKey().hashCode()
+                && (slots[slot + FLAGS] & getStoredFlag(scope)) != 0;
     }
 
     public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
@@ -79,7 +82,7 @@ public final class UrlHistory {
         Visibility visibility = VISIBILITIES[slots[slot + FLAGS] & VISIBILITY_MASK];
         boolean expired =
                 visibility == Visibility.RESTRICTED && getAgeMillis(slot + VISIBILITY_TIME) > RESTRICTED_HINT_MS;
-        return expired || slots[slot + URL_HASH] != url.text().hashCode() ? Visibility.UNKNOWN : visibility;
+        return expired || slots[slot + URL_HASH] != url.getCacheKey().hashCode() ? Visibility.UNKNOWN : visibility;
     }
 
     /** Returns whether {@code response}, not yet recorded, is large or likely to be requested again while usable. */
@@ -98,8 +101,9 @@ public final class UrlHistory {
         }
         int slot = getSlot(url);
         Visibility previous = getVisibility(url);
-        int storedFlags = slots[slot + URL_HASH] == url.text().hashCode() ? slots[slot + FLAGS] & ~VISIBILITY_MASK : 0;
-        slots[slot + URL_HASH] = url.text().hashCode();
+        int storedFlags =
+                slots[slot + URL_HASH] == url.getCacheKey().hashCode() ? slots[slot + FLAGS] & ~VISIBILITY_MASK : 0;
+        slots[slot + URL_HASH] = url.getCacheKey().hashCode();
         slots[slot + RESPONSE_TIME] = getNowMillis();
         slots[slot + FLAGS] = previous.ordinal() | storedFlags | (stored ? getStoredFlag(response.scope()) : 0);
         // A credentialed response cannot show that a document is restricted: some servers mark them all private.
@@ -133,6 +137,6 @@ public final class UrlHistory {
     }
 
     private static int getSlot(DocumentUrl url) {
-        return (HashCommon.mix(url.text().hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
+        return (HashCommon.mix(url.getCacheKey().hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
     }
 }

@@ -3,8 +3,9 @@ package io.ltq.fetch.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.spi.Representation;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A request header field. Instances are compared by identity: the HPACK encoder refers to an earlier field only if it
@@ -31,10 +32,11 @@ public final class HeaderField {
     }
 
     static final HeaderField USER_AGENT = new HeaderField(Name.USER_AGENT, "ltq");
-    static final List<HeaderField> COMMON_FIELDS = List.of(
-            new HeaderField(Name.ACCEPT, RdfSyntax.ACCEPT_HEADER),
-            new HeaderField(Name.ACCEPT_ENCODING, "gzip"),
-            USER_AGENT);
+    static final List<HeaderField> COMMON_FIELDS = List.of(new HeaderField(Name.ACCEPT_ENCODING, "gzip"), USER_AGENT);
+
+    private static final List<HeaderField> ACCEPT_FIELDS = Stream.of(Representation.values())
+            .map(representation -> new HeaderField(Name.ACCEPT, representation.getAcceptHeader()))
+            .toList();
 
     final Name name;
     final byte[] value;
@@ -43,6 +45,10 @@ public final class HeaderField {
     public HeaderField(Name name, String value) {
         this.name = name;
         this.value = value.getBytes(ISO_8859_1);
+    }
+
+    static HeaderField getAcceptField(Representation representation) {
+        return ACCEPT_FIELDS.get(representation.ordinal());
     }
 
     public void prefetchValue(Prefetcher prefetcher) {

@@ -66,6 +66,7 @@ final class HpackEncoder {
         output.writeByte(LITERAL_WITHOUT_INDEXING | PATH_INDEX);
         writeInteger(0, 7, url.text().length() - url.pathStart(), output);
         PodHttpClient.writeTarget(url, output);
+        encodeField(HeaderField.getAcceptField(url.representation()), output);
         encodeFields(HeaderField.COMMON_FIELDS, output);
         encodeFields(fields, output);
     }

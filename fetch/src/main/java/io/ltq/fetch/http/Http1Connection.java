@@ -219,6 +219,7 @@ final class Http1Connection extends Connection {
         request.writeBytes(METHOD);
         PodHttpClient.writeTarget(exchange.getUrl(), request);
         request.writeBytes(commonHead);
+        writeField(HeaderField.getAcceptField(exchange.getUrl().representation()), request);
         for (HeaderField field : exchange.getHeaderFields()) {
             writeField(field, request);
         }

@@ -1,5 +1,6 @@
 package io.ltq.fetch.pod;
 
+import io.ltq.engine.spi.Representation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,25 +9,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pathStart the index in {@code text} of the path's first slash
  */
-public record DocumentUrl(String text, int pathStart) {
+public record DocumentUrl(String text, int pathStart, Representation representation) {
     /** RFC 9110, section 4.1, recommends that servers accept 8,000 octets; few accept many more. */
     public static final int MAX_LENGTH = 8192;
+
+    public DocumentUrl(String text, int pathStart) {
+        this(text, pathStart, Representation.RDF);
+    }
 
     /** Returns the normal form of {@code iri}, or null for the cause that {@link #describeRejection} gives. */
     public static @Nullable DocumentUrl parse(String iri) {
         String text = iri;
+        Representation representation = Representation.RDF;
         int pathStart = UrlNormalizer.findPathStartIfNormal(iri);
         if (pathStart < 0) {
             text = UrlNormalizer.normalizeUrl(iri);
             if (text == null) {
                 return null;
             }
+            representation = Representation.ofUrl(iri);
             pathStart = UrlNormalizer.findPathStart(text);
             if (text.lastIndexOf('*', pathStart) >= 0 || PathIdentity.hasHiddenDotSegment(text, pathStart)) {
                 return null;
             }
         }
-        return text.length() > MAX_LENGTH ? null : new DocumentUrl(text, pathStart);
+        return text.length() > MAX_LENGTH ? null : new DocumentUrl(text, pathStart, representation);
+    }
+
+    /** Returns the key under which responses are stored and requests are joined. */
+    public String getCacheKey() {
+        return representation.qualifyUrl(text);
     }
 
     /** Returns why {@link #parse} returns null for {@code iri}. */

@@ -1,13 +1,8 @@
 package io.ltq.fetch.pod;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.io.ByteArrayInputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -21,9 +16,6 @@ import org.apache.jena.vocabulary.RDF;
 public final class StorageLinks {
     private static final String STORAGE_TYPE = "http://www.w3.org/ns/pim/space#Storage";
     private static final String DESCRIPTION_RELATION = "http://www.w3.org/ns/solid/terms#storageDescription";
-    private static final Pattern LINK = Pattern.compile("<([^<>]*+)>([^<]*+)");
-    private static final Pattern RELATION =
-            Pattern.compile(";\\s*+rel\\s*+=\\s*+(?:\"([^\"]*+)\"|([^\\s;,]++))", Pattern.CASE_INSENSITIVE);
     /** A description is parsed on the event loop. Real ones have a few hundred bytes per notification channel. */
     private static final int MAX_DESCRIPTION_BYTES = 16 * 1024;
 
@@ -31,12 +23,12 @@ public final class StorageLinks {
 
     /** Returns whether a Link field declares its resource to be a storage root. */
     public static boolean declaresStorage(String linkField) {
-        return listTargets(linkField, "type").contains(STORAGE_TYPE);
+        return LinkField.listTargets(linkField, "type").contains(STORAGE_TYPE);
     }
 
     /** Returns the reference to the storage description in a Link field. */
     public static Optional<String> findDescription(String linkField) {
-        return listTargets(linkField, DESCRIPTION_RELATION).stream().findFirst();
+        return LinkField.listTargets(linkField, DESCRIPTION_RELATION).stream().findFirst();
     }
 
     /** Returns the storages that a Turtle description names; none if it is too large or malformed. */
@@ -58,21 +50,5 @@ public final class StorageLinks {
         } catch (RuntimeException | StackOverflowError malformedOrTooDeeplyNested) {
             return List.of();
         }
-    }
-
-    private static List<String> listTargets(String linkField, String relation) {
-        return LINK.matcher(linkField)
-                .results()
-                .filter(link -> hasRelation(link.group(2), relation))
-                .map(link -> link.group(1))
-                .toList();
-    }
-
-    private static boolean hasRelation(String parameters, String relation) {
-        Matcher matcher = RELATION.matcher(parameters);
-        return matcher.find()
-                && Arrays.stream(requireNonNullElse(matcher.group(1), matcher.group(2))
-                                .split(" "))
-                        .anyMatch(relation::equalsIgnoreCase);
     }
 }

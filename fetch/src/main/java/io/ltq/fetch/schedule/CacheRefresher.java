@@ -83,13 +83,13 @@ final class CacheRefresher {
                 || SECONDS.toNanos(directives.lifetimeSeconds()) < MIN_LIFETIME_NANOS) {
             return;
         }
-        Entry entry = entriesByUrl.get(waiter.url.text());
+        Entry entry = entriesByUrl.get(waiter.url.getCacheKey());
         if (entry == null) {
             if (entriesByUrl.size() == MAX_DOCUMENT_COUNT) {
                 return;
             }
             entry = new Entry(waiter);
-            entriesByUrl.put(waiter.url.text(), entry);
+            entriesByUrl.put(waiter.url.getCacheKey(), entry);
             scheduleRefresh(entry, fetched);
         }
         entry.lastUseNanos = scheduler.clock.getNanos();
@@ -156,6 +156,6 @@ final class CacheRefresher {
     }
 
     private void removeEntry(Entry entry) {
-        entriesByUrl.remove(entry.url.text());
+        entriesByUrl.remove(entry.url.getCacheKey());
     }
 }

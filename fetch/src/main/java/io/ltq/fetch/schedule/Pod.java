@@ -106,14 +106,14 @@ final class Pod {
 
     @Nullable
     PodRequest findFirstRequest(DocumentUrl url) {
-        return requestsByUrl == null ? null : requestsByUrl.get(url.text());
+        return requestsByUrl == null ? null : requestsByUrl.get(url.getCacheKey());
     }
 
     void addRequest(PodRequest request) {
         if (requestsByUrl == null) {
             requestsByUrl = new HashMap<>(TYPICAL_REQUEST_COUNT);
         }
-        request.nextForUrl = requestsByUrl.put(request.url.text(), request);
+        request.nextForUrl = requestsByUrl.put(request.url.getCacheKey(), request);
     }
 
     /** Removes {@code request} if it was added, and returns the first of the other open requests for its URL. */
@@ -122,7 +122,7 @@ final class Pod {
         if (requestsByUrl == null) {
             return null;
         }
-        PodRequest first = requestsByUrl.remove(request.url.text());
+        PodRequest first = requestsByUrl.remove(request.url.getCacheKey());
         if (request.equals(first)) {
             first = request.nextForUrl;
         }
@@ -132,7 +132,7 @@ final class Pod {
             }
         }
         if (first != null) {
-            requestsByUrl.put(request.url.text(), first);
+            requestsByUrl.put(request.url.getCacheKey(), first);
         } else if (requestsByUrl.isEmpty()) {
             requestsByUrl = null;
         }

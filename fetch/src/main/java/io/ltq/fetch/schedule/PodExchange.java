@@ -196,7 +196,7 @@ final class PodExchange implements Exchange {
         if (retried) {
             return false;
         }
-        if (scheduler.interpreter.hasRdfBody(head)) {
+        if (scheduler.interpreter.hasRdfBody(request.url, head)) {
             documentHead = head;
             return true;
         }

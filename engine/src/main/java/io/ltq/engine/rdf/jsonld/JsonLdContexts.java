@@ -1,45 +1,67 @@
 package io.ltq.engine.rdf.jsonld;
 
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The remote JSON-LD contexts that a query has fetched. Parsers never fetch anything themselves. Thread-safe. */
+/**
+ * The remote contexts that a query has fetched, and the contexts compiled from them or from its documents. Parsers never
+ * fetch anything themselves. Thread-safe.
+ */
 public final class JsonLdContexts {
-    public static final JsonLdContexts EMPTY = new JsonLdContexts(url -> null);
+    /** Beyond this size the compiled contexts are dropped together, because a child retains its parent. */
+    private static final long MAX_COMPILED_BYTES = 8 << 20;
 
-    /** Beyond this size, further contexts are processed for each document and cannot fail the query for its memory. */
-    private static final long MAX_RETAINED_BYTES = 16 << 20;
+    /** A fetched context; {@code url} is the one after redirects, against which its references resolve. */
+    public record RemoteContext(String url, byte[] body) {}
 
-    private final Function<String, byte @Nullable []> bodyByUrl;
-    private final Map<String, Optional<ProcessedContext>> processedByUrl = new ConcurrentHashMap<>();
-    private final AtomicLong retainedBytes = new AtomicLong();
+    /**
+     * The application of a context to {@code parent}.
+     *
+     * @param source a {@link JsonSource}, the URL of a remote context or the {@link TermDefinition} of a scoped one
+     */
+    record ContextKey(ActiveContext parent, Object source, ContextProcessor.Scope scope) {}
 
-    /** {@code bodyByUrl} returns null for a context that has not been fetched, and always the same body afterwards. */
-    public JsonLdContexts(Function<String, byte @Nullable []> bodyByUrl) {
-        this.bodyByUrl = bodyByUrl;
+    private final Function<String, @Nullable RemoteContext> remoteContexts;
+    private final Map<ContextKey, ActiveContext> compiledContexts = new ConcurrentHashMap<>();
+    private volatile long compiledBytes;
+
+    /** {@code remoteContexts} returns null for a URL that has not been fetched, and always the same context afterwards. */
+    public JsonLdContexts(Function<String, @Nullable RemoteContext> remoteContexts) {
+        this.remoteContexts = remoteContexts;
     }
 
-    /** Returns the size of the processed contexts, without their bodies. */
+    public static JsonLdContexts createWithoutRemoteContexts() {
+        return new JsonLdContexts(url -> null);
+    }
+
+    /** Returns the size of the compiled contexts, without the bodies of remote ones. */
     public long getRetainedBytes() {
-        return retainedBytes.get();
+        return compiledBytes;
     }
 
-    byte @Nullable [] findBody(String url) {
-        return bodyByUrl.apply(url);
+    @Nullable
+    RemoteContext findRemoteContext(String url) {
+        return remoteContexts.apply(url);
     }
 
-    /** Returns the cached result of {@code processor} for {@code url}, or nothing if the cache has no room for it. */
-    Optional<ProcessedContext> getProcessedContext(String url, Function<String, Optional<ProcessedContext>> processor) {
-        if (retainedBytes.get() > MAX_RETAINED_BYTES) {
-            return processedByUrl.getOrDefault(url, Optional.empty());
+    @Nullable
+    ActiveContext findCompiled(ContextKey key) {
+        return compiledContexts.get(key);
+    }
+
+    /** Returns the context to use for {@code key}, which is another thread's if that was first. */
+    synchronized ActiveContext addCompiled(ContextKey key, ActiveContext context, long byteCount) {
+        if (compiledBytes > MAX_COMPILED_BYTES) {
+            compiledContexts.clear();
+            compiledBytes = 0;
         }
-        return processedByUrl.computeIfAbsent(url, processor.andThen(processed -> {
-            processed.ifPresent(context -> retainedBytes.addAndGet(context.getRetainedBytes()));
-            return processed;
-        }));
+        ActiveContext existing = compiledContexts.putIfAbsent(key, context);
+        if (existing != null) {
+            return existing;
+        }
+        compiledBytes += byteCount;
+        return context;
     }
 }

@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.rdf.DocumentParser;
+import io.ltq.engine.rdf.ParseBudget;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
@@ -10,10 +11,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Parses small documents and interns the terms of several at once. Confined to the query's thread. */
+/** Parses blocks and small bodies, and interns the terms of several at once. Confined to the query's thread. */
 final class BatchParser {
+    private static final int BYTES_PER_STEP = 32;
+    private static final int MAX_BATCH_BYTES = 64 * 1024;
+
     /** A scanned document, whose triples end at index {@code triplesEnd} of the batch's. */
-    private record Entry(int documentIndex, DocumentOutcome outcome, ParseResult result, int triplesEnd) {}
+    private record Entry(int documentIndex, DocumentOutcome outcome, int triplesEnd) {}
 
     private final DocumentParser parser;
     private final LoadListener listener;
@@ -26,40 +30,42 @@ final class BatchParser {
         this.listener = listener;
     }
 
-    /** Adds a document that has {@code outcome} unless it fails to parse. */
-    void addDocument(int documentIndex, SourceDocument source, DocumentOutcome outcome) {
-        ParseResult result = parser.scanDocument(source, JsonLdContexts.EMPTY, triples);
-        entries.add(new Entry(documentIndex, outcome, result, triples.size()));
-        byteCount += source.body().length;
+    /** Adds a document if it parses within the budget of an event loop. */
+    ParseResult addDocument(
+            int documentIndex, SourceDocument source, JsonLdContexts contexts, DocumentOutcome outcome) {
+        ParseResult result = parser.scanDocument(source, contexts, ParseBudget.EVENT_LOOP, triples);
+        if (result instanceof ParseResult.Parsed) {
+            entries.add(new Entry(documentIndex, outcome, triples.size()));
+        }
+        // A failure may have taken far longer than the body's size suggests, so it ends the batch.
+        byteCount += result instanceof ParseResult.Parsed ? source.body().length : MAX_BATCH_BYTES;
+        return result;
     }
 
     /** Adds a document that its pod's owner has parsed. */
     void addBlock(int documentIndex, int urlTerm, byte[] block, DocumentOutcome outcome) {
         parser.scanBlock(urlTerm, block, triples);
-        entries.add(new Entry(documentIndex, outcome, ParseResult.PARSED, triples.size()));
+        entries.add(new Entry(documentIndex, outcome, triples.size()));
         byteCount += block.length;
     }
 
-    /** Returns the size of the bodies in the current batch. */
-    int getByteCount() {
-        return byteCount;
+    boolean isFull() {
+        return byteCount >= MAX_BATCH_BYTES;
     }
 
-    /** Passes the batch's documents to the listener and starts an empty batch. */
-    void finishBatch() {
+    /** Passes the batch's documents to the listener, starts an empty batch and returns the cost in steps. */
+    int finishBatch() {
         parser.resolveTerms(triples);
         int start = 0;
         for (Entry entry : entries) {
-            if (entry.result() instanceof ParseResult.Parsed) {
-                int[] documentTriples = Arrays.copyOfRange(triples.elements(), start, entry.triplesEnd());
-                listener.onDocumentLoaded(entry.documentIndex(), entry.outcome(), documentTriples);
-            } else {
-                listener.onDocumentFailed(entry.documentIndex(), entry.result());
-            }
+            int[] documentTriples = Arrays.copyOfRange(triples.elements(), start, entry.triplesEnd());
+            listener.onDocumentLoaded(entry.documentIndex(), entry.outcome(), documentTriples);
             start = entry.triplesEnd();
         }
+        int stepCount = byteCount / BYTES_PER_STEP;
         entries.clear();
         triples.clear();
         byteCount = 0;
+        return stepCount;
     }
 }

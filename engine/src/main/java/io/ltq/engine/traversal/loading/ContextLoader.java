@@ -1,15 +1,19 @@
 package io.ltq.engine.traversal.loading;
 
+import io.ltq.api.Reason;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts.RemoteContext;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.Representation;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -20,16 +24,21 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>Confined to the query's thread, except for its {@link JsonLdContexts}. A body never changes once it is present.
  */
 final class ContextLoader {
-    /** Context requests are outside {@code maxDocuments}, so they have a limit of their own. */
+    // Contexts are outside maxDocuments and stay until the query ends, so they have limits of their own.
     private static final int MAX_CONTEXTS_PER_QUERY = 10_000;
+    private static final int MAX_BYTES_PER_QUERY = 32 << 20;
+    private static final int MAX_BYTES_PER_CONTEXT = 4 << 20;
+    private static final int MAX_URL_LENGTH = 8192;
 
-    private record ContextRequest(String contextUrl, int redirectCount, CompletableFuture<Boolean> isLoaded) {}
+    /** {@code url} is where the redirects from {@code contextUrl} have led so far. */
+    private record ContextRequest(
+            String contextUrl, String url, int redirectCount, CompletableFuture<Optional<String>> failure) {}
 
     private final FetchSession session;
     private final List<ContextRequest> requests = new ArrayList<>();
-    private final Map<String, CompletableFuture<Boolean>> resultsByUrl = new HashMap<>();
-    private final Map<String, byte[]> bodiesByUrl = new ConcurrentHashMap<>();
-    private final JsonLdContexts contexts = new JsonLdContexts(bodiesByUrl::get);
+    private final Map<String, CompletableFuture<Optional<String>>> failuresByUrl = new HashMap<>();
+    private final Map<String, RemoteContext> contextsByUrl = new ConcurrentHashMap<>();
+    private final JsonLdContexts contexts = new JsonLdContexts(contextsByUrl::get);
     private long retainedBytes;
 
     ContextLoader(FetchSession session) {
@@ -40,35 +49,43 @@ final class ContextLoader {
         return contexts;
     }
 
-    /** Returns a future that completes, on the query's thread, with whether the context could be loaded. */
-    CompletableFuture<Boolean> loadContext(String contextUrl) {
-        CompletableFuture<Boolean> isLoaded = resultsByUrl.get(contextUrl);
-        if (isLoaded != null) {
-            return isLoaded;
+    /** Returns a future that completes on the query's thread: with nothing once the context is loaded, or with why not. */
+    CompletableFuture<Optional<String>> loadContext(String contextUrl) {
+        CompletableFuture<Optional<String>> failure = failuresByUrl.get(contextUrl);
+        if (failure != null) {
+            return failure;
         }
-        String documentUrl = DocumentScope.findDocumentUrl(contextUrl);
-        if (documentUrl == null || resultsByUrl.size() == MAX_CONTEXTS_PER_QUERY) {
-            return CompletableFuture.completedFuture(false);
+        failure = new CompletableFuture<>();
+        String url = contextUrl.length() > MAX_URL_LENGTH ? null : DocumentScope.findDocumentUrl(contextUrl);
+        if (url == null) {
+            failure.complete(
+                    Optional.of("it is not an http or https URL of at most " + MAX_URL_LENGTH + " characters"));
+        } else if (failuresByUrl.size() == MAX_CONTEXTS_PER_QUERY) {
+            failure.complete(Optional.of("the query has reached its limit of " + MAX_CONTEXTS_PER_QUERY + " contexts"));
+        } else {
+            failuresByUrl.put(contextUrl, failure);
+            sendRequest(new ContextRequest(contextUrl, url, 0, failure));
         }
-        isLoaded = new CompletableFuture<>();
-        resultsByUrl.put(contextUrl, isLoaded);
-        sendRequest(new ContextRequest(contextUrl, 0, isLoaded), documentUrl);
-        return isLoaded;
+        return failure;
+    }
+
+    /** Replaces an oversized context with a failure before it is queued. Thread-safe. */
+    static FetchResult limitSize(FetchResult result) {
+        return result instanceof FetchResult.Fetched fetched && fetched.body().length > MAX_BYTES_PER_CONTEXT
+                ? new FetchResult.Missed(Reason.TOO_LARGE, 0, "the limit is " + MAX_BYTES_PER_CONTEXT + " bytes")
+                : result;
     }
 
     void acceptResult(int requestId, FetchResult result) {
         ContextRequest request = requests.get(-requestId - 1);
         if (result instanceof FetchResult.Fetched fetched) {
-            bodiesByUrl.put(request.contextUrl(), fetched.body());
-            retainedBytes += fetched.body().length;
-            request.isLoaded().complete(true);
+            request.failure().complete(storeContext(request, fetched.body()));
         } else if (result instanceof FetchResult.Redirected redirect
                 && request.redirectCount() < DocumentTable.MAX_REDIRECTS) {
-            sendRequest(
-                    new ContextRequest(request.contextUrl(), request.redirectCount() + 1, request.isLoaded()),
-                    redirect.location());
+            sendRequest(new ContextRequest(
+                    request.contextUrl(), redirect.location(), request.redirectCount() + 1, request.failure()));
         } else {
-            request.isLoaded().complete(false);
+            request.failure().complete(Optional.of(Outcomes.describeUnfetched(result)));
         }
     }
 
@@ -76,9 +93,21 @@ final class ContextLoader {
         return retainedBytes + contexts.getRetainedBytes();
     }
 
-    private void sendRequest(ContextRequest request, String url) {
+    private Optional<String> storeContext(ContextRequest request, byte[] body) {
+        if (retainedBytes + body.length > MAX_BYTES_PER_QUERY) {
+            return Optional.of("the query's contexts exceed the limit of " + MAX_BYTES_PER_QUERY + " bytes");
+        }
+        contextsByUrl.put(request.contextUrl(), new RemoteContext(request.url(), body));
+        retainedBytes += body.length;
+        return Optional.empty();
+    }
+
+    /** Every document that uses the context waits for it. */
+    private void sendRequest(ContextRequest request) {
         requests.add(request);
-        session.requestDocument(-requests.size(), url, FetchPriority.NORMAL);
+        retainedBytes += request.url().length();
+        session.requestDocument(
+                -requests.size(), Representation.JSON_LD_CONTEXT.qualifyUrl(request.url()), FetchPriority.NEAR_SEED);
         session.flushRequests();
     }
 }

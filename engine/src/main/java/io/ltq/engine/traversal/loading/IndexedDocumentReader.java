@@ -1,14 +1,14 @@
 package io.ltq.engine.traversal.loading;
 
-import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.TripleCursor;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
+import io.ltq.engine.traversal.loading.DocumentIndexCache.SharedIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,35 +21,39 @@ final class IndexedDocumentReader {
     private static final int TRIPLES_PER_CALL = 1024;
 
     private record Copy(
-            int documentIndex, DocumentOutcome outcome, Queue<TripleCursor> cursors, IntArrayList triples) {}
+            int documentIndex,
+            DocumentOutcome outcome,
+            SharedIndex index,
+            Queue<TripleCursor> cursors,
+            IntArrayList triples) {}
 
     private final TripleProjection projection;
     private final LoaderResources resources;
     private final Executor queryThread;
     private final LoadListener listener;
-    private final IntConsumer indexReleaser;
+    private final Consumer<SharedIndex> indexReleaser;
     private final Queue<Copy> runnableCopies = new ArrayDeque<>();
+    private final WaitTimer permitWait;
     private @Nullable CompletableFuture<Void> permitRequest;
-    private long permitRequestedAtNanos;
-    private volatile long completedWaitNanos = -1;
 
-    /** {@code indexReleaser} is called with each document whose triples have been copied. */
+    /** {@code indexReleaser} is called with each index whose triples have been copied. */
     IndexedDocumentReader(
             TripleProjection projection,
             LoaderResources resources,
             Executor queryThread,
             LoadListener listener,
-            IntConsumer indexReleaser) {
+            Consumer<SharedIndex> indexReleaser) {
         this.projection = projection;
         this.resources = resources;
         this.queryThread = queryThread;
         this.listener = listener;
         this.indexReleaser = indexReleaser;
+        permitWait = new WaitTimer(resources.timeSource());
     }
 
-    void readDocument(int documentIndex, DocumentOutcome outcome, IndexedDocument document) {
-        Queue<TripleCursor> cursors = projection.findTriples(document);
-        Copy copy = new Copy(documentIndex, outcome, cursors, new IntArrayList());
+    void readDocument(int documentIndex, DocumentOutcome outcome, SharedIndex index) {
+        Queue<TripleCursor> cursors = projection.findTriples(index.getDocument());
+        Copy copy = new Copy(documentIndex, outcome, index, cursors, new IntArrayList());
         if (cursors.stream().mapToLong(TripleCursor::getRemainingCount).sum() <= MAX_TRIPLES_WITHOUT_PERMIT) {
             runnableCopies.add(copy);
         } else {
@@ -77,7 +81,7 @@ final class IndexedDocumentReader {
         }
         if (copy.cursors().isEmpty()) {
             runnableCopies.remove();
-            indexReleaser.accept(copy.documentIndex());
+            indexReleaser.accept(copy.index());
             listener.onDocumentLoaded(
                     copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
         }
@@ -86,10 +90,7 @@ final class IndexedDocumentReader {
 
     /** Returns how long the query has waited for its permit, including a wait still in progress. */
     long getPermitWaitNanos() {
-        if (permitRequest == null) {
-            return 0;
-        }
-        return completedWaitNanos >= 0 ? completedWaitNanos : getNanosSincePermitRequest();
+        return permitWait.getTotalNanos();
     }
 
     void discardCopies() {
@@ -105,14 +106,10 @@ final class IndexedDocumentReader {
 
     private CompletableFuture<Void> requestPermit() {
         if (permitRequest == null) {
-            permitRequestedAtNanos = resources.timeSource().getNanos();
+            permitWait.setWaiting(true);
             permitRequest = resources.permits().requestPermit();
-            permitRequest.thenRun(() -> completedWaitNanos = getNanosSincePermitRequest());
+            permitRequest.thenRun(() -> permitWait.setWaiting(false));
         }
         return permitRequest;
-    }
-
-    private long getNanosSincePermitRequest() {
-        return resources.timeSource().getNanos() - permitRequestedAtNanos;
     }
 }

@@ -1,9 +1,16 @@
 package io.ltq.engine.traversal.loading;
 
-import io.ltq.engine.rdf.DocumentIndexCache;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;
 
 /** What the document loaders of all queries on a node share. */
 public record LoaderResources(
-        DocumentFetcher fetcher, DocumentIndexCache indexCache, ExpansionPermits permits, TimeSource timeSource) {}
+        DocumentFetcher fetcher,
+        BodyBudget bodyBudget,
+        ParserPool parserPool,
+        ExpansionPermits permits,
+        TimeSource timeSource) {
+    public LoaderResources withFetcher(DocumentFetcher newFetcher) {
+        return new LoaderResources(newFetcher, bodyBudget, parserPool, permits, timeSource);
+    }
+}

@@ -1,0 +1,62 @@
+package io.ltq.engine.rdf.jsonld;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.engine.rdf.BaseIri;
+import io.ltq.engine.rdf.ByteSearch;
+import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.rdf.TripleCollector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Parses JSON-LD bodies into a {@link TripleCollector}, and reuses its buffers between them. Confined to one thread. */
+public final class JsonLdParser {
+    private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
+    private static final List<byte[]> JSON_LD_MARKERS = List.of("@context\"".getBytes(UTF_8), "@id\"".getBytes(UTF_8));
+
+    private final TripleCollector collector;
+    private final JsonTape tape;
+    private final TermStack terms;
+
+    public JsonLdParser(TripleCollector collector) {
+        this.collector = collector;
+        tape = new JsonTape(collector);
+        terms = new TermStack(tape, collector);
+    }
+
+    /** Passes on the triples of all graphs. Returns false if {@code syntax} is that of any JSON and the body is not RDF. */
+    public boolean parseBody(String url, byte[] body, RdfSyntax syntax, JsonLdContexts contexts) {
+        if (syntax == RdfSyntax.JSON && !containsMarker(body)) {
+            return false;
+        }
+        tape.scanBody(body);
+        if (!tape.isContainer(JsonTape.ROOT)) {
+            throw tape.createError(JsonTape.ROOT, "expected an object or an array");
+        }
+        BaseIri base = new BaseIri(url.getBytes(UTF_8));
+        terms.startDocument(base);
+        ContextProcessor processor = new ContextProcessor(contexts, collector, tape, base);
+        ActiveContext context = ActiveContext.INITIAL;
+        if (syntax == RdfSyntax.ACTIVITY_STREAMS
+                && tape.isObject(JsonTape.ROOT)
+                && tape.findContext(JsonTape.ROOT) == JsonTape.NO_TOKEN) {
+            context = processor.applyImplied(context, ACTIVITY_STREAMS_CONTEXT, JsonTape.ROOT);
+        }
+        new Expander(tape, terms, processor)
+                .expandElement(context, TermDefinition.UNDEFINED, JsonTape.ROOT, ItemSink.FREE_FLOATING);
+        return true;
+    }
+
+    private static boolean containsMarker(byte[] body) {
+        for (int start = 1; start < body.length; start++) {
+            start = ByteSearch.findEither(body, start, body.length, '@', '@');
+            for (byte[] marker : JSON_LD_MARKERS) {
+                int end = Math.min(body.length, start + marker.length);
+                if (body[start - 1] == '"' && Arrays.equals(body, start, end, marker, 0, marker.length)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

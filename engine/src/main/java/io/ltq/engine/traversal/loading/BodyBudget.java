@@ -1,0 +1,183 @@
+package io.ltq.engine.traversal.loading;
+
+import io.ltq.engine.spi.TimeSource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bodies that wait on one node for a parser or a context. A body's size is unknown when it is requested, so
+ * backpressure has two stages: a query that holds a quarter of the budget sends no requests, and a body that arrives
+ * beyond half of it, or beyond the whole for the node, is dropped and requested once more after its space is reserved.
+ *
+ * <p>Invariant: the held and reserved bytes exceed the budget only by a single body, or by the growth of one that was
+ * requested again. An array that several queries hold counts once. Thread-safe: all state is guarded by this object.
+ */
+public final class BodyBudget {
+    private static final int QUERY_SHARE_DIVISOR = 2;
+    private static final int BACKLOG_DIVISOR = 4;
+
+    /** {@code body} is null for a reservation. {@code chargedBytes} is 0 if another query held the array first. */
+    private record Hold(byte @Nullable [] body, int chargedBytes) {}
+
+    private record Waiter(int requestId, int byteCount, Runnable action) {}
+
+    private final long maxBytes;
+    private final TimeSource timeSource;
+    private final IdentityHashMap<byte[], Integer> holderCounts = new IdentityHashMap<>();
+    /** In the order of their turns. */
+    private final Set<Account> waitingAccounts = new LinkedHashSet<>();
+
+    private long usedBytes;
+
+    public BodyBudget(long maxBytes, TimeSource timeSource) {
+        this.maxBytes = maxBytes;
+        this.timeSource = timeSource;
+    }
+
+    public synchronized long getUsedBytes() {
+        return usedBytes;
+    }
+
+    Account openAccount() {
+        return new Account();
+    }
+
+    /** Grants one reservation to each account in turn. An account that needs the node's space keeps its turn. */
+    private void grantReservations() {
+        for (Iterator<Account> accounts = waitingAccounts.iterator(); accounts.hasNext(); ) {
+            Account account = accounts.next();
+            Waiter waiter = account.waiters.element();
+            if (!account.hasRoom(waiter.byteCount())) {
+                continue;
+            }
+            if (!hasNodeRoom(waiter.byteCount())) {
+                return;
+            }
+            accounts.remove();
+            account.waiters.remove();
+            usedBytes += waiter.byteCount();
+            account.addHold(waiter.requestId(), new Hold(null, waiter.byteCount()));
+            if (!account.waiters.isEmpty()) {
+                waitingAccounts.add(account);
+            }
+            waiter.action().run();
+            accounts = waitingAccounts.iterator();
+        }
+    }
+
+    private boolean hasNodeRoom(int byteCount) {
+        return usedBytes == 0 || usedBytes + byteCount <= maxBytes;
+    }
+
+    /** The bodies of one query, by request id. */
+    final class Account {
+        private final Int2ObjectMap<Hold> holds = new Int2ObjectOpenHashMap<>();
+        private final Queue<Waiter> waiters = new ArrayDeque<>();
+        private final WaitTimer waitTimer = new WaitTimer(timeSource);
+        private volatile long chargedBytes;
+        private boolean isClosed;
+
+        /** Holds {@code body} if it fits, or if the request already has a hold or a reservation. */
+        boolean tryHoldBody(int requestId, byte[] body) {
+            synchronized (BodyBudget.this) {
+                boolean isShared = holderCounts.containsKey(body);
+                boolean fits = isShared || (hasRoom(body.length) && hasNodeRoom(body.length));
+                if (isClosed || !(fits || holds.containsKey(requestId))) {
+                    return false;
+                }
+                removeHold(requestId);
+                boolean isFirstHolder = holderCounts.merge(body, 1, Integer::sum) == 1;
+                usedBytes += isFirstHolder ? body.length : 0;
+                addHold(requestId, new Hold(body, isFirstHolder ? body.length : 0));
+                return true;
+            }
+        }
+
+        /** Runs {@code action}, which must not block, on any thread once {@code byteCount} bytes are reserved. */
+        void reserveBytes(int requestId, int byteCount, Runnable action) {
+            synchronized (BodyBudget.this) {
+                if (!isClosed) {
+                    waiters.add(new Waiter(requestId, byteCount, action));
+                    waitingAccounts.add(this);
+                    updateWaitTimer();
+                    grantReservations();
+                }
+            }
+        }
+
+        /** Releases the hold or reservation of {@code requestId}, if it has one. */
+        void releaseRequest(int requestId) {
+            synchronized (BodyBudget.this) {
+                if (removeHold(requestId)) {
+                    grantReservations();
+                }
+            }
+        }
+
+        long getChargedBytes() {
+            return chargedBytes;
+        }
+
+        boolean isBacklogged() {
+            return chargedBytes > maxBytes / BACKLOG_DIVISOR;
+        }
+
+        /** Returns for how long the query has waited for space while it held none itself. */
+        long getWaitNanos() {
+            return waitTimer.getTotalNanos();
+        }
+
+        void close() {
+            synchronized (BodyBudget.this) {
+                isClosed = true;
+                waiters.clear();
+                waitingAccounts.remove(this);
+                for (int requestId : holds.keySet().toIntArray()) {
+                    removeHold(requestId);
+                }
+                grantReservations();
+            }
+        }
+
+        private boolean hasRoom(int byteCount) {
+            return chargedBytes == 0 || chargedBytes + byteCount <= maxBytes / QUERY_SHARE_DIVISOR;
+        }
+
+        private void addHold(int requestId, Hold hold) {
+            holds.put(requestId, hold);
+            addCharge(hold.chargedBytes());
+        }
+
+        private boolean removeHold(int requestId) {
+            Hold hold = holds.remove(requestId);
+            if (hold == null) {
+                return false;
+            }
+            if (hold.body() == null) {
+                usedBytes -= hold.chargedBytes();
+            } else if (holderCounts.merge(hold.body(), -1, Integer::sum) == 0) {
+                holderCounts.remove(hold.body());
+                usedBytes -= hold.body().length;
+            }
+            addCharge(-hold.chargedBytes());
+            return true;
+        }
+
+        @SuppressWarnings("NonAtomicVolatileUpdate") // Writers hold the budget's lock.
+        private void addCharge(int byteCount) {
+            chargedBytes += byteCount;
+            updateWaitTimer();
+        }
+
+        private void updateWaitTimer() {
+            waitTimer.setWaiting(!waiters.isEmpty() && holds.isEmpty());
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.ltq.engine.traversal.loading;
+
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.engine.rdf.IndexedDocument;
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.Representation;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's fetch session and the queues of its results. A document's request id is its index. A request is sent
+ * again under the same id in two cases: for any representation after a 406, and with reserved space after the {@link
+ * BodyBudget} had none for its body. Confined to the query's thread, apart from {@link #receiveResult}.
+ */
+final class Requester {
+    /** Marks the id of a background request, so that any thread can choose the queue for its result. */
+    private static final int BACKGROUND_ID_OFFSET = 1 << 30;
+
+    private static final int NOT_ACCEPTABLE_STATUS = 406;
+
+    private final TermDictionary dictionary;
+    private final FetchContext fetchContext;
+    private final ResultQueue foregroundResults;
+    private final ResultQueue backgroundResults;
+    private final CompletionQueue completions;
+    private final BodyBudget.Account bodies;
+    private final Receiver receiver;
+    private final FetchSession session;
+    private final ContextLoader contexts;
+    private final IntSet anyRepresentationIds = new IntOpenHashSet();
+    private final IntSet reservedIds = new IntOpenHashSet();
+    private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
+
+    /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, when one of the queues becomes non-empty. */
+    Requester(LoaderResources resources, FetchContext fetchContext, TermDictionary dictionary, Runnable wakeUpAction) {
+        this.dictionary = dictionary;
+        this.fetchContext = fetchContext;
+        foregroundResults = new ResultQueue(wakeUpAction);
+        backgroundResults = new ResultQueue(wakeUpAction);
+        completions = new CompletionQueue(wakeUpAction);
+        bodies = resources.bodyBudget().openAccount();
+        receiver = new Receiver(this);
+        session = resources.fetcher().openSession(fetchContext, receiver);
+        contexts = new ContextLoader(session);
+    }
+
+    FetchSession getSession() {
+        return session;
+    }
+
+    FetchContext getFetchContext() {
+        return fetchContext;
+    }
+
+    ContextLoader getContextLoader() {
+        return contexts;
+    }
+
+    CompletionQueue getCompletions() {
+        return completions;
+    }
+
+    ResultQueue getForegroundResults() {
+        return foregroundResults;
+    }
+
+    ResultQueue getBackgroundResults() {
+        return backgroundResults;
+    }
+
+    void requestDocument(int documentIndex, int urlTerm, FetchPriority priority) {
+        urlTermsByDocumentIndex = IntArrays.grow(urlTermsByDocumentIndex, documentIndex + 1);
+        urlTermsByDocumentIndex[documentIndex] = urlTerm;
+        int requestId = priority == FetchPriority.BACKGROUND ? BACKGROUND_ID_OFFSET + documentIndex : documentIndex;
+        session.requestDocument(requestId, decodeUrl(documentIndex), priority);
+    }
+
+    /** Returns the URL of a document, or {@link TermDictionary#NONE} if it was not requested. */
+    int getUrlTerm(int documentIndex) {
+        return documentIndex < urlTermsByDocumentIndex.length ? urlTermsByDocumentIndex[documentIndex] : NONE;
+    }
+
+    String decodeUrl(int documentIndex) {
+        int term = urlTermsByDocumentIndex[documentIndex];
+        return new String(dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term), UTF_8);
+    }
+
+    /** Must see each dequeued result for a document first. Returns false if the request was sent again instead. */
+    boolean acceptResult(int requestId, FetchResult result) {
+        if (!reservedIds.isEmpty() && reservedIds.remove(requestId) && !hasUnparsedBody(result)) {
+            releaseBody(requestId);
+        }
+        if (result instanceof FetchResult.Missed missed
+                && missed.httpStatus() == NOT_ACCEPTABLE_STATUS
+                && anyRepresentationIds.add(requestId)) {
+            repeatRequest(requestId);
+            return false;
+        }
+        return true;
+    }
+
+    /** Returns whether the caller may keep {@code body} until {@link #releaseBody}. If not, it will arrive again. Thread-safe. */
+    boolean holdOrRefetch(int requestId, byte[] body) {
+        if (bodies.tryHoldBody(requestId, body)) {
+            return true;
+        }
+        bodies.reserveBytes(
+                requestId,
+                body.length,
+                () -> completions.execute(() -> {
+                    reservedIds.add(requestId);
+                    repeatRequest(requestId);
+                }));
+        return false;
+    }
+
+    void releaseBody(int requestId) {
+        bodies.releaseRequest(requestId);
+    }
+
+    boolean isBacklogged() {
+        return bodies.isBacklogged();
+    }
+
+    /** Returns the time by which a fault of the engine, or other queries' bodies, delayed a request. */
+    long getWaitNanos() {
+        return session.getFaultDelayNanos() + bodies.getWaitNanos();
+    }
+
+    long getRetainedBytes() {
+        return bodies.getChargedBytes()
+                + contexts.getRetainedBytes()
+                + (long) Integer.BYTES * urlTermsByDocumentIndex.length;
+    }
+
+    /** Withdraws the open requests, and discards the queued results and all later ones. */
+    void close() {
+        receiver.requester = null;
+        foregroundResults.close();
+        backgroundResults.close();
+        completions.close();
+        bodies.close();
+        session.close();
+    }
+
+    /** Runs on any thread. A large body is charged here, because it may wait in its queue. */
+    private void receiveResult(int taggedId, FetchResult result) {
+        boolean isBackground = taggedId >= BACKGROUND_ID_OFFSET;
+        int requestId = isBackground ? taggedId - BACKGROUND_ID_OFFSET : taggedId;
+        if (requestId < 0) {
+            // Bodies that wait for a context may fill the budget, so the context must not wait for them.
+            foregroundResults.onResult(requestId, ContextLoader.limitSize(result));
+        } else if (!(result instanceof FetchResult.Fetched fetched)
+                || fetched.body().length < IndexedDocument.MIN_BODY_BYTES
+                || fetched.projection() != null
+                || holdOrRefetch(requestId, fetched.body())) {
+            (isBackground ? backgroundResults : foregroundResults).onResult(requestId, result);
+        }
+    }
+
+    private void repeatRequest(int requestId) {
+        Representation representation =
+                anyRepresentationIds.contains(requestId) ? Representation.ANY : Representation.RDF;
+        session.requestDocument(requestId, representation.qualifyUrl(decodeUrl(requestId)), FetchPriority.NORMAL);
+        session.flushRequests();
+    }
+
+    private static boolean hasUnparsedBody(FetchResult result) {
+        return result instanceof FetchResult.Fetched fetched && fetched.projection() == null;
+    }
+
+    /** An open request keeps its listener reachable after the query has stopped, so the listener lets go of the query. */
+    private static final class Receiver implements FetchListener {
+        private volatile @Nullable Requester requester;
+
+        Receiver(Requester requester) {
+            this.requester = requester;
+        }
+
+        @Override
+        public void onResult(int requestId, FetchResult result) {
+            Requester target = requester;
+            if (target != null) {
+                target.receiveResult(requestId, result);
+            }
+        }
+    }
+}

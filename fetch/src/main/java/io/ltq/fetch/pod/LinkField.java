@@ -1,0 +1,47 @@
+package io.ltq.fetch.pod;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Reads the targets of a Link field (RFC 8288), as references that are not yet resolved. */
+public final class LinkField {
+    private static final Pattern LINK = Pattern.compile("<([^<>]*+)>([^<]*+)");
+    private static final Pattern RELATION = compileParameter("rel");
+    private static final Pattern MEDIA_TYPE = compileParameter("type");
+
+    private LinkField() {}
+
+    /** Returns the first {@code alternate} of {@code mediaType}. */
+    public static Optional<String> findAlternate(String field, String mediaType) {
+        return streamLinks(field, "alternate")
+                .filter(link -> hasValue(link, MEDIA_TYPE, mediaType))
+                .map(link -> link.group(1))
+                .findFirst();
+    }
+
+    static List<String> listTargets(String field, String relation) {
+        return streamLinks(field, relation).map(link -> link.group(1)).toList();
+    }
+
+    private static Stream<MatchResult> streamLinks(String field, String relation) {
+        return LINK.matcher(field).results().filter(link -> hasValue(link, RELATION, relation));
+    }
+
+    private static boolean hasValue(MatchResult link, Pattern parameter, String value) {
+        Matcher matcher = parameter.matcher(link.group(2));
+        return matcher.find()
+                && Stream.of(requireNonNullElse(matcher.group(1), matcher.group(2))
+                                .split("[ ;]"))
+                        .anyMatch(value::equalsIgnoreCase);
+    }
+
+    private static Pattern compileParameter(String name) {
+        return Pattern.compile(";\\s*+" + name + "\\s*+=\\s*+(?:\"([^\"]*+)\"|([^\\s;,]++))", Pattern.CASE_INSENSITIVE);
+    }
+}

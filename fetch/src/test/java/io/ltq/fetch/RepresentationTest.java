@@ -1,0 +1,65 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.Representation;
+import io.ltq.fetch.TestServer.Protocol;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RepresentationTest extends LoopbackFixture {
+    @ParameterizedTest
+    @EnumSource
+    void requestsAndCachesEachRepresentationSeparately(Protocol protocol) {
+        TestServer server = startServer(
+                protocol,
+                call -> call.sendResponse(
+                        200,
+                        String.join("|", call.headers().getAll("accept")).getBytes(UTF_8),
+                        "cache-control",
+                        "max-age=60"));
+        List<String> urls = Stream.of(Representation.values())
+                .map(representation -> representation.qualifyUrl(server.getOrigin() + "/a/doc"))
+                .toList();
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(fetchDocuments(urls, null).stream().map(result -> getBodyText(result)))
+                    .containsExactlyElementsOf(Stream.of(Representation.values())
+                            .map(Representation::getAcceptHeader)
+                            .toList());
+        }
+        assertThat(server.calls).extracting(TestServer.Call::path).containsExactly("/a/doc", "/a/doc", "/a/doc");
+    }
+
+    @Test
+    void followsAlternateOnlyForContextThatIsNotJson() {
+        String links = "<feed>; rel=alternate; type=\"application/atom+xml\", "
+                + "</docs/context.jsonld>; rel=\"alternate\"; type=\"application/ld+json\"";
+        String origin = startServer(
+                        Protocol.HTTP_1,
+                        call -> call.sendTurtle("content-type", call.path().substring(1), "link", links))
+                .getOrigin();
+
+        assertThat(fetchContext(origin + "/text/html"))
+                .isEqualTo(new FetchResult.Redirected(origin + "/docs/context.jsonld"));
+        assertThat(fetchContext(origin + "/application/json")).isInstanceOf(FetchResult.Fetched.class);
+        assertThat(fetchDocument(origin + "/text/html")).isEqualTo(new FetchResult.NotRdf("text/html"));
+    }
+
+    @Test
+    void returnsContextOfAnyMediaType() {
+        String origin = startServer(Protocol.HTTP_1, call -> call.sendTurtle("content-type", "text/plain"))
+                .getOrigin();
+
+        assertThat(fetchContext(origin + "/a/context")).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    private FetchResult fetchContext(String url) {
+        return fetchDocument(Representation.JSON_LD_CONTEXT.qualifyUrl(url));
+    }
+}
