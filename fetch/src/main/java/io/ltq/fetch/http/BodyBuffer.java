@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,9 @@ final class BodyBuffer {
         bytes = new byte[contentLength < 0 ? UNKNOWN_LENGTH_CAPACITY : Math.min(contentLength, SMALL_BODY_BYTES)];
     }
 
-    /** Copies {@code count} bytes from the reader index of {@code source}; returns the limit that forbids it, if any. */
+    /** Copies {@code count} bytes of {@code source}; returns the limit that forbids it, if any. */
     @Nullable
-    Failure appendBytes(ByteBuf source, int count) {
+    Failure appendBytes(byte[] source, int start, int count) {
         int requiredLength = length + count;
         if (requiredLength > resources.getMaxDocumentBytes()) {
             return Failure.createTooLarge(resources.getMaxDocumentBytes());
@@ -48,7 +47,7 @@ final class BodyBuffer {
         if (requiredLength > bytes.length && !tryGrowArray(requiredLength)) {
             return OVERDRAWN;
         }
-        source.getBytes(source.readerIndex(), bytes, length, count);
+        System.arraycopy(source, start, bytes, length, count);
         length = requiredLength;
         return null;
     }

@@ -9,8 +9,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Errors;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * after its authority was checked, from the kernel's buffers or from Netty's. Confined to its event loop.
  */
 abstract class Connection {
+    static final String CLOSED_BY_SERVER = "The server closed the connection";
+
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** Linux counts it from the first retransmission, and then drops the connection even while this process is paused. */
@@ -56,6 +60,14 @@ abstract class Connection {
 
     /** Writes as many requests from the head of {@code queue} as the connection and their pods permit now. */
     abstract void sendRequests(ArrayDeque<Exchange> queue);
+
+    /** Parses all of {@code input}, and closes the connection if that is invalid. */
+    abstract void parseInput(ByteBuf input);
+
+    /** Handles the end of what the server sends. {@code authentic} is whether it is certainly the server's doing. */
+    void handleEndOfInput(boolean authentic) {
+        handlePeerClose(CLOSED_BY_SERVER);
+    }
 
     /** Stops receiving the response of {@code transfer}, without calling it. */
     abstract void cancelTransfer(Transfer transfer);
@@ -147,7 +159,7 @@ abstract class Connection {
         failTransfers(failure);
     }
 
-    final void handleError(Throwable cause) {
+    private void handleError(Throwable cause) {
         LOG.debug(
                 "Connection to {} failed: {}",
                 pool.rules.origin(),
@@ -162,12 +174,48 @@ abstract class Connection {
         }
     }
 
+    /** Passes what the server sends to {@link #parseInput}. */
+    final void startReading() {
+        channel.pipeline().addLast(new Reader());
+    }
+
     private void endWrite(ChannelFuture write, List<Exchange> exchanges) {
         for (int index = 0; index < exchanges.size(); index++) {
             exchanges.get(index).endWrite();
         }
         if (!write.isSuccess()) {
             handleError(write.cause());
+        }
+    }
+
+    private final class Reader extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf input = (ByteBuf) message;
+            try {
+                if (!closed) {
+                    parseInput(input);
+                }
+            } finally {
+                input.release();
+            }
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslCloseCompletionEvent closeNotify && closeNotify.isSuccess()) {
+                handleEndOfInput(true);
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            handleEndOfInput(!pool.origin.secure());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            handleError(cause);
         }
     }
 }

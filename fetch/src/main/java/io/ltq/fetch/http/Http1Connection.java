@@ -9,30 +9,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.PrematureChannelClosureException;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslCloseCompletionEvent;
+import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1 with keep-alive and without pipelining, under which a stalled pod would delay the others. */
-final class Http1Connection extends Connection {
+final class Http1Connection extends Connection implements Http1Parser.Listener {
     private static final int REQUEST_TIMEOUT_STATUS = 408;
     private static final long MIN_DELAYED_ACK_NANOS = MILLISECONDS.toNanos(35);
     private static final int CRLF = ('\r' << 8) | '\n';
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
 
     private final byte[] commonHead;
+    private final Http1Parser parser;
     private final long establishedNanos;
     private @Nullable Transfer transfer;
     private long probeSentNanos;
@@ -42,20 +33,12 @@ final class Http1Connection extends Connection {
     /** Null if the server was known to have accepted this connection when the current request was sent. */
     private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
 
-    private boolean keepAlive;
-    /** Whether only TLS's close_notify can show that the current body is whole (RFC 9112, section 9.8). */
-    private boolean awaitingCloseNotify;
-
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
         commonHead = pool.http1CommonHead;
         establishedNanos = client.clock.updateTime();
-        channel.pipeline()
-                .addLast(
-                        new HttpResponseDecoder(new HttpDecoderConfig()
-                                .setMaxHeaderSize(PodHttpClient.MAX_HEAD_BYTES)
-                                .setMaxChunkSize(Integer.MAX_VALUE)),
-                        new Reader());
+        parser = new Http1Parser(client.parserBuffers, this);
+        startReading();
         readiness.complete(this);
     }
 
@@ -76,6 +59,7 @@ final class Http1Connection extends Connection {
             Exchange.WriteDecision decision = exchange.beginWrite(candidate);
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
+                parser.expectResponse();
                 boolean accepted = pool.origin.secure() || establishedNanos <= pool.newestAnsweredConnectionNanos;
                 acceptQueueEntry = accepted ? null : pool.acceptQueue.recordFirstRequest(candidate.sentNanos);
                 pool.updateConnection(this, false, false);
@@ -88,6 +72,66 @@ final class Http1Connection extends Connection {
                 queue.add(exchange);
             }
         }
+    }
+
+    @Override
+    void parseInput(ByteBuf input) {
+        try {
+            parser.parseInput(input);
+        } catch (ProtocolException e) {
+            closeConnection(
+                    new Failure(Failure.Kind.PROTOCOL_ERROR, "The response is not valid HTTP/1.1: " + e.getMessage()));
+        }
+        if (transfer != null && transfer.isBlocked()) {
+            channel.config().setAutoRead(false);
+        }
+    }
+
+    /** Over TLS, only close_notify shows that a body without a length is whole (RFC 9112, section 9.8). */
+    @Override
+    void handleEndOfInput(boolean authentic) {
+        if (!parser.isDelimitedByClose()) {
+            handlePeerClose(CLOSED_BY_SERVER);
+        } else if (authentic) {
+            onEnd(false);
+        } else {
+            handlePeerClose(CLOSED_BY_SERVER + " without TLS close_notify");
+        }
+    }
+
+    @Override
+    public void onHead(ResponseHead head) {
+        if (reused && head.getStatus() == REQUEST_TIMEOUT_STATUS) {
+            closeConnection(new Failure(Failure.Kind.STALE_CONNECTION, "The server answered 408"));
+        } else if (transfer != null) {
+            receiveHead(transfer, head);
+        }
+    }
+
+    @Override
+    public void onContent(byte[] bytes, int start, int count) {
+        if (transfer != null) {
+            transfer.receiveContent(bytes, start, count);
+        }
+    }
+
+    @Override
+    public void onEnd(boolean reusable) {
+        Transfer ended = transfer;
+        if (ended == null) {
+            return;
+        }
+        transfer = null;
+        reused = true;
+        if (reusable && channel.isActive() && !isWriteBlocked()) {
+            if (ended.hasLargeBody()) {
+                channel.config().setAutoRead(true);
+            }
+            pool.updateConnection(this, true, true);
+        } else {
+            handlePeerClose(CLOSED_BY_SERVER);
+        }
+        ended.receiveEnd();
     }
 
     @Override
@@ -229,67 +273,5 @@ final class Http1Connection extends Connection {
     private static void writeField(HeaderField field, ByteBuf output) {
         output.writeCharSequence(field.name.text, US_ASCII);
         output.writeByte(':').writeByte(' ').writeBytes(field.value).writeShort(CRLF);
-    }
-
-    private final class Reader extends SimpleChannelInboundHandler<HttpObject> {
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-            Transfer current = transfer;
-            if (current == null || message.decoderResult().isFailure()) {
-                closeConnection(
-                        message.decoderResult().cause() instanceof PrematureChannelClosureException
-                                ? new Failure(Failure.Kind.UNREACHABLE, "The server closed the connection")
-                                : new Failure(Failure.Kind.PROTOCOL_ERROR, "The response is not valid HTTP/1.1"));
-                return;
-            }
-            if (message instanceof HttpResponse response && response.status().code() >= 200) {
-                if (reused && response.status().code() == REQUEST_TIMEOUT_STATUS) {
-                    closeConnection(new Failure(Failure.Kind.STALE_CONNECTION, "The server answered 408"));
-                    return;
-                }
-                keepAlive = HttpUtil.isKeepAlive(response);
-                awaitingCloseNotify = pool.origin.secure()
-                        && !HttpUtil.isContentLengthSet(response)
-                        && !HttpUtil.isTransferEncodingChunked(response);
-                ResponseHead head = new ResponseHead(response.status().code());
-                response.headers()
-                        .iteratorCharSequence()
-                        .forEachRemaining(field -> head.addField(field.getKey(), field.getValue()));
-                receiveHead(current, head);
-            }
-            if (message instanceof HttpContent content && current.hasHead()) {
-                current.receiveContent(content.content(), content.content().readableBytes());
-                channel.config().setAutoRead(message instanceof LastHttpContent || !current.isBlocked());
-                if (message instanceof LastHttpContent && awaitingCloseNotify && !channel.isActive()) {
-                    handlePeerClose("The server closed the connection without TLS close_notify");
-                } else if (message instanceof LastHttpContent && !isClosed()) {
-                    transfer = null;
-                    reused = true;
-                    if (keepAlive && channel.isActive() && !isWriteBlocked()) {
-                        pool.updateConnection(Http1Connection.this, true, true);
-                    } else {
-                        handlePeerClose("The server closed the connection");
-                    }
-                    current.receiveEnd();
-                }
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
-                awaitingCloseNotify = false;
-            }
-        }
-
-        @Override
-        public void channelInactive(ChannelHandlerContext context) {
-            handlePeerClose("The server closed the connection");
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            handleError(cause);
-        }
     }
 }

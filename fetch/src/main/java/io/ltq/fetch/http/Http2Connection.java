@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
@@ -12,20 +11,18 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Settings;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The streams of an HTTP/2 connection. A GET has no body, so a stream needs no state besides its {@link Transfer}:
  * no outbound flow control, priority tree or promise. See journal/http-client.md.
  */
-final class Http2Connection extends Connection {
+final class Http2Connection extends Connection implements Http2Parser.Listener {
     private static final int MAX_WRITE_BYTES = 48 * 1024;
     /** A peer that provokes this many bytes of acknowledgements without reading them is disconnected. */
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
@@ -39,8 +36,10 @@ final class Http2Connection extends Connection {
     /** A connection that is silent for this long when a stream is cancelled takes no more requests. */
     private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(2500);
 
-    private final Int2ObjectOpenHashMap<Transfer> streams = new Int2ObjectOpenHashMap<>();
+    private final StreamTable streams = new StreamTable();
     private final Http2Liveness liveness = new Http2Liveness();
+    private final Http2Failures failures;
+    private final Http2Parser parser;
     private final HpackEncoder encoder;
     private final boolean direct;
     private final List<Exchange> written = new ArrayList<>();
@@ -48,10 +47,7 @@ final class Http2Connection extends Connection {
     private final List<Exchange> answered = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
     private long maxStreamCount = Integer.MAX_VALUE;
-    /** The failure of the open streams if the server has announced an error, which precedes its close. */
-    private @Nullable Failure announcedFailure;
-
-    private int nextStreamId = 1;
+    private int consumedWindowBytes;
     private boolean draining;
     /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
     private boolean windowLimited;
@@ -63,7 +59,9 @@ final class Http2Connection extends Connection {
         super(pool, channel);
         direct = client.resources.isDirectOrigin(pool.rules.origin());
         encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
-        channel.pipeline().addLast(new Http2Reader(this));
+        failures = new Http2Failures(pool);
+        parser = new Http2Parser(client.parserBuffers, this);
+        startReading();
         channel.writeAndFlush(Http2Frames.writePreface(channel.alloc().ioBuffer()));
     }
 
@@ -98,7 +96,7 @@ final class Http2Connection extends Connection {
 
     @Override
     void cancelTransfer(Transfer transfer) {
-        streams.remove(transfer.streamId);
+        streams.removeTransfer(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
         draining |= !transfer.isConfirmed() || getSilenceNanos() >= MAX_SILENCE_NANOS;
         writeControlFrame(
@@ -156,42 +154,28 @@ final class Http2Connection extends Connection {
 
     @Override
     void failTransfers(Failure failure) {
-        List<Transfer> failed = List.copyOf(streams.values());
-        streams.clear();
-        for (Transfer transfer : failed) {
-            if (announcedFailure != null) {
-                failSuspect(transfer, announcedFailure);
-            } else if (!isClosedByPeer()) {
-                transfer.failTransfer(failure);
-            } else if (pool.isExclusive()) {
-                transfer.failByPeerClose(failure, transfer.streamId > 1);
-                recordRejection(transfer);
-            } else {
-                failSuspect(transfer, failure);
-            }
-        }
+        streams.removeTransfersAfter(0).forEach(transfer -> failures.failByClose(transfer, failure));
         liveness.boundArrivals();
     }
 
-    /** Ends the connection because the server has violated the protocol as {@code description} says. */
-    void handleProtocolError(String description) {
-        closeConnection(new Failure(
-                pool.isExclusive() ? Failure.Kind.PROTOCOL_ERROR : Failure.Kind.INTERRUPTED,
-                "The response is not valid HTTP/2: " + description));
-    }
-
-    /** Records that bytes were read, before their frames are decoded. */
-    void recordReceipt() {
+    @Override
+    void parseInput(ByteBuf input) {
         long nowNanos = client.clock.updateTime();
         liveness.roundTrips.recordReceipt(nowNanos);
         pool.roundTrips.recordReceipt(nowNanos);
         resumeIfWindowLimited();
+        try {
+            parser.parseInput(input);
+        } catch (ProtocolException e) {
+            closeConnection(failures.createProtocolError(String.valueOf(e.getMessage())));
+        }
     }
 
     /** Overlaps the cache misses on requests that were last touched a response time ago. */
-    void prefetchStreams(IntArrayList streamIds) {
+    @Override
+    public void prefetchStreams(IntArrayList streamIds) {
         for (int index = 0; index < streamIds.size(); index++) {
-            Transfer transfer = streams.get(streamIds.getInt(index));
+            Transfer transfer = streams.findTransfer(streamIds.getInt(index));
             if (transfer != null) {
                 answered.add(transfer.exchange);
             }
@@ -205,8 +189,9 @@ final class Http2Connection extends Connection {
         answered.clear();
     }
 
-    void receiveHead(int streamId, ResponseHead head, boolean endOfStream) {
-        Transfer transfer = streams.get(streamId);
+    @Override
+    public void onHead(int streamId, ResponseHead head, boolean endOfStream) {
+        Transfer transfer = streams.findTransfer(streamId);
         if (transfer == null) {
             return;
         }
@@ -215,7 +200,7 @@ final class Http2Connection extends Connection {
             if (direct) {
                 transfer.boundArrivalByConfirmation();
             }
-            recordAcceptance(transfer, head.getStatus());
+            failures.recordResponse(transfer, head.getStatus());
             transfer.receiveHead(head);
         }
         if (endOfStream) {
@@ -223,8 +208,15 @@ final class Http2Connection extends Connection {
         }
     }
 
-    void receiveData(int streamId, ByteBuf data, int padding, boolean endOfStream) {
-        Transfer transfer = streams.get(streamId);
+    @Override
+    public void onData(int streamId, byte[] bytes, int start, int count, int paddingBytes, boolean endOfStream) {
+        consumedWindowBytes += count + paddingBytes;
+        if (consumedWindowBytes > Http2Frames.WINDOW_BYTES / 2) {
+            sendControlFrame(Http2Frames.writeWindowUpdate(
+                    0, consumedWindowBytes, channel.alloc().ioBuffer()));
+            consumedWindowBytes = 0;
+        }
+        Transfer transfer = streams.findTransfer(streamId);
         if (transfer == null) {
             return;
         }
@@ -233,70 +225,65 @@ final class Http2Connection extends Connection {
                     new Failure(Failure.Kind.PROTOCOL_ERROR, "The response has DATA before a valid status"));
             return;
         }
-        transfer.receiveContent(data, data.readableBytes());
+        transfer.receiveContent(bytes, start, count);
         if (endOfStream) {
             endStream(transfer);
-        } else if (padding > 0 && !transfer.isReceived()) {
-            extendWindow(transfer, padding);
+        } else if (paddingBytes > 0 && !transfer.isReceived()) {
+            extendWindow(transfer, paddingBytes);
         }
     }
 
-    void receiveReset(int streamId, long errorCode) {
-        Transfer transfer = streams.remove(streamId);
-        if (transfer == null) {
-            return;
+    @Override
+    public void onReset(int streamId, long errorCode) {
+        Transfer transfer = streams.removeTransfer(streamId);
+        if (transfer != null) {
+            liveness.recordAnswer(transfer, client.clock.getNanos());
+            failures.failByReset(transfer, errorCode);
+            reportState();
         }
-        liveness.recordAnswer(transfer, client.clock.getNanos());
-        Http2Error error = getError(errorCode);
-        Failure failure = new Failure(Failure.Kind.UNREACHABLE, "The server reset the stream with " + error);
-        switch (error) {
-            case REFUSED_STREAM -> transfer.failUnprocessed(failure.detail());
-            case ENHANCE_YOUR_CALM, PROTOCOL_ERROR, FRAME_SIZE_ERROR, COMPRESSION_ERROR ->
-                failSuspect(transfer, failure);
-            default -> transfer.failTransfer(failure);
-        }
-        reportState();
     }
 
-    void receivePingAck() {
-        liveness.recordPingAck(client.clock.getNanos());
+    @Override
+    public void onPing(long data, boolean isAcknowledgement) {
+        if (isAcknowledgement) {
+            liveness.recordPingAck(client.clock.getNanos());
+        } else {
+            sendControlFrame(Http2Frames.writePingAck(data, channel.alloc().ioBuffer()));
+        }
     }
 
-    void receiveGoAway(int lastStreamId, long errorCode) {
+    @Override
+    public void onGoAway(int lastStreamId, long errorCode) {
         draining = true;
-        Http2Error error = getError(errorCode);
-        String detail = "The server ended the connection with GOAWAY " + error;
-        if (error != Http2Error.NO_ERROR) {
-            announcedFailure = new Failure(Failure.Kind.UNREACHABLE, detail);
-        } else if (lastStreamId < nextStreamId - 2 && !pool.isExclusive()) {
-            pool.limits.recordRequestLimit(getRequestNumber(lastStreamId));
-        }
-        for (int streamId : streams.keySet().toIntArray()) {
-            Transfer transfer = streamId > lastStreamId ? streams.remove(streamId) : null;
-            // A server that fails while it decodes a request does not count it as processed.
-            if (transfer != null && announcedFailure != null) {
-                failSuspect(transfer, announcedFailure);
-            } else if (transfer != null) {
-                transfer.failUnprocessed(detail);
-            }
-        }
+        failures.recordGoAway(lastStreamId, errorCode, streams.getNextStreamId());
+        streams.removeTransfersAfter(lastStreamId).forEach(failures::failUnprocessed);
         if (isWriteBlocked()) {
             closeConnection(Failure.CLOSED_BY_CLIENT);
         }
         reportState();
     }
 
-    void applySettings(Http2Settings settings) {
-        maxStreamCount = Math.max(1, requireNonNullElse(settings.maxConcurrentStreams(), maxStreamCount));
-        pool.limits.applySettings(settings, maxStreamCount);
-        if (settings.headerTableSize() != null) {
-            encoder.setMaxTableBytes(settings.headerTableSize());
+    @Override
+    public void onSetting(int identifier, long value) {
+        switch (identifier) {
+            case Http2CodecUtil.SETTINGS_HEADER_TABLE_SIZE -> encoder.setMaxTableBytes(value);
+            case Http2CodecUtil.SETTINGS_MAX_HEADER_LIST_SIZE -> pool.limits.recordAnnouncedSize(value);
+            case Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS -> {
+                maxStreamCount = Math.max(1, value);
+                pool.limits.setMaxStreamCount(maxStreamCount);
+            }
+            default -> {}
         }
+    }
+
+    @Override
+    public void onSettingsEnd() {
+        sendControlFrame(Http2Frames.writeSettingsAck(channel.alloc().ioBuffer()));
         readiness.complete(this);
         reportState();
     }
 
-    void sendControlFrame(ByteBuf frame) {
+    private void sendControlFrame(ByteBuf frame) {
         writeControlFrame(frame);
         channel.flush();
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
@@ -333,13 +320,12 @@ final class Http2Connection extends Connection {
             if (pool.tryMoveExchange(exchange)) {
                 continue;
             }
-            Transfer transfer = new Transfer(exchange, this, nextStreamId);
+            Transfer transfer = new Transfer(exchange, this, streams.getNextStreamId());
             switch (exchange.beginWrite(transfer)) {
                 case WRITE -> {
-                    Http2Frames.writeRequest(nextStreamId, exchange, encoder, output);
-                    streams.put(nextStreamId, transfer);
+                    Http2Frames.writeRequest(transfer.streamId, exchange, encoder, output);
+                    streams.addTransfer(transfer);
                     liveness.addTransfer(transfer);
-                    nextStreamId += 2;
                     written.add(exchange);
                 }
                 case DEFER -> deferred.add(exchange);
@@ -365,43 +351,6 @@ final class Http2Connection extends Connection {
         channel.write(frame).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
     }
 
-    /** Fails a transfer that may have caused {@code failure}. Only on an exclusive connection is that certain. */
-    private void failSuspect(Transfer transfer, Failure failure) {
-        if (!pool.isExclusive()) {
-            transfer.failTransfer(new Failure(Failure.Kind.INTERRUPTED, failure.detail()));
-        } else if (transfer.hasHead()) {
-            transfer.failTransfer(failure);
-        } else {
-            transfer.failTransfer(RequestSize.createRejection(transfer.exchange, 0, failure.detail()));
-            recordRejection(transfer);
-        }
-    }
-
-    private void recordRejection(Transfer transfer) {
-        if (!transfer.hasHead() && transfer.streamId == 1) {
-            pool.limits.recordRejectedSize(transfer.exchange);
-        }
-    }
-
-    private void recordAcceptance(Transfer transfer, int status) {
-        if (!pool.isExclusive()) {
-            if (!draining) {
-                pool.limits.recordAnswer(getRequestNumber(transfer.streamId));
-            }
-        } else if (!RequestSize.isRejection(status, transfer.exchange)) {
-            pool.limits.recordAcceptedSize(transfer.exchange);
-        }
-    }
-
-    private static int getRequestNumber(int streamId) {
-        return (streamId + 1) >>> 1;
-    }
-
-    /** An unknown code may be treated as INTERNAL_ERROR (RFC 9113, section 7). */
-    private static Http2Error getError(long errorCode) {
-        return requireNonNullElse(Http2Error.valueOf(errorCode), Http2Error.INTERNAL_ERROR);
-    }
-
     private boolean setCorked(boolean corked) {
         return Transports.isEpoll()
                 && channel.isActive()
@@ -409,13 +358,13 @@ final class Http2Connection extends Connection {
     }
 
     private void endStream(Transfer transfer) {
-        streams.remove(transfer.streamId);
+        streams.removeTransfer(transfer.streamId);
         transfer.receiveEnd();
         reportState();
     }
 
     private boolean isExhausted() {
-        return draining || nextStreamId > MAX_STREAM_ID;
+        return draining || streams.getNextStreamId() > MAX_STREAM_ID;
     }
 
     private boolean hasCapacity() {
@@ -424,7 +373,8 @@ final class Http2Connection extends Connection {
                 && (pool.isExclusive()
                         ? streams.isEmpty()
                         : streams.size() < maxStreamCount
-                                && getRequestNumber(nextStreamId) <= pool.limits.getMaxRequestCount());
+                                && Http2Failures.getRequestNumber(streams.getNextStreamId())
+                                        <= pool.limits.getMaxRequestCount());
     }
 
     private void reportState() {

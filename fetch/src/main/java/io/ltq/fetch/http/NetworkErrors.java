@@ -28,7 +28,7 @@ final class NetworkErrors {
                     : "TLS failed: " + String.valueOf(error.getMessage()).split(": ", 2)[0];
         }
         if (error instanceof ClosedChannelException) {
-            return "The server closed the connection";
+            return Connection.CLOSED_BY_SERVER;
         }
         Matcher socketError = SOCKET_ERROR.matcher(String.valueOf(error.getMessage()));
         return socketError.find()

@@ -28,8 +28,6 @@ import java.util.Set;
  * the loop's owner decides when to write by calling {@link #sendRequests}.
  */
 public final class PodHttpClient implements AutoCloseable {
-    static final int MAX_HEAD_BYTES = 64 * 1024;
-
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
     /**
      * At the connection limit, a connection must be idle this long before it is closed for another origin. Otherwise
@@ -53,6 +51,7 @@ public final class PodHttpClient implements AutoCloseable {
     final CongestionDetector congestion = new CongestionDetector();
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
     final LargeTransfers largeTransfers = new LargeTransfers();
+    final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();

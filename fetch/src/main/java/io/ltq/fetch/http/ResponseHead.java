@@ -1,18 +1,19 @@
 package io.ltq.fetch.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.util.AsciiString;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The status and those header fields of a response that the fetcher reads. Values stay in the decoder's representation,
- * because few are ever needed as strings. Not modified once it is reported.
- */
+/** The status and those header fields of a response that the fetcher reads. Not modified once it is reported. */
 public final class ResponseHead {
     public enum Field {
         AGE,
         CACHE_CONTROL,
+        CONNECTION,
         CONTENT_ENCODING,
         CONTENT_LENGTH,
         CONTENT_TYPE,
@@ -21,33 +22,75 @@ public final class ResponseHead {
         LINK,
         LOCATION,
         RETRY_AFTER,
+        TRANSFER_ENCODING,
         VARY,
         WAC_ALLOW,
-        WWW_AUTHENTICATE
+        WWW_AUTHENTICATE;
+
+        private static final Field[] FIELDS = values();
+        private static final byte[][] NAMES = Arrays.stream(FIELDS)
+                .map(field ->
+                        field.name().replace('_', '-').toLowerCase(Locale.ROOT).getBytes(ISO_8859_1))
+                .toArray(byte[][]::new);
+
+        /** By the length of a name: the ordinals of the fields that have it. */
+        private static final int[][] ORDINALS_BY_LENGTH = IntStream.range(0, 32)
+                .mapToObj(length -> IntStream.range(0, NAMES.length)
+                        .filter(ordinal -> NAMES[ordinal].length == length)
+                        .toArray())
+                .toArray(int[][]::new);
+
+        static @Nullable Field find(String name) {
+            return find(name.getBytes(ISO_8859_1), 0, name.length());
+        }
+
+        /** Returns the field whose name is {@code bytes[start, end)} in any letter case. */
+        static @Nullable Field find(byte[] bytes, int start, int end) {
+            if (end - start >= ORDINALS_BY_LENGTH.length) {
+                return null;
+            }
+            for (int ordinal : ORDINALS_BY_LENGTH[end - start]) {
+                byte[] name = NAMES[ordinal];
+                int index = 0;
+                while (index < name.length && AsciiString.toLowerCase((char) bytes[start + index]) == name[index]) {
+                    index++;
+                }
+                if (index == name.length) {
+                    return FIELDS[ordinal];
+                }
+            }
+            return null;
+        }
+
+        /** Returns whether a server sends few distinct values. */
+        boolean isRepetitive() {
+            return this != CONTENT_LENGTH && this != ETAG && this != LINK && this != LOCATION;
+        }
     }
 
-    private static final Field[] FIELDS = Field.values();
-    private static final AsciiString[] NAMES = Arrays.stream(FIELDS)
-            .map(field -> AsciiString.of(field.name().replace('_', '-')).toLowerCase())
-            .toArray(AsciiString[]::new);
-
-    private final @Nullable CharSequence[] values = new CharSequence[FIELDS.length];
+    private final @Nullable String[] values = new String[Field.FIELDS.length];
     private final int status;
 
     public ResponseHead(int status) {
         this.status = status;
     }
 
-    /** Stores a field if it is one that the fetcher reads. Repeated fields, except Content-Type, are joined. */
-    public void addField(CharSequence name, CharSequence value) {
-        int length = name.length();
-        for (int index = 0; index < NAMES.length; index++) {
-            if (NAMES[index].length() == length && NAMES[index].contentEqualsIgnoreCase(name)) {
-                boolean replaces = values[index] == null || FIELDS[index] == Field.CONTENT_TYPE;
-                values[index] = replaces ? value : values[index] + "," + value;
-                return;
-            }
+    /** Stores a field if it is one that the fetcher reads. */
+    public void addField(String name, String value) {
+        Field field = Field.find(name);
+        if (field != null) {
+            addField(field, value);
         }
+    }
+
+    /** Repeated fields, except Content-Type, are joined. */
+    void addField(Field field, String value) {
+        String earlier = getField(field);
+        setField(field, earlier == null || field == Field.CONTENT_TYPE ? value : earlier + "," + value);
+    }
+
+    void setField(Field field, @Nullable String value) {
+        values[field.ordinal()] = value;
     }
 
     public int getStatus() {
@@ -55,17 +98,25 @@ public final class ResponseHead {
     }
 
     public @Nullable String getField(Field field) {
-        return Objects.toString(getRawField(field), null);
+        return values[field.ordinal()];
     }
 
-    /** Returns a field's value without a copy: a {@link String} or an {@link AsciiString}. */
     public @Nullable CharSequence getRawField(Field field) {
-        return values[field.ordinal()];
+        return getField(field);
+    }
+
+    /** Returns the status code in {@code bytes[start, end)}, or -1 unless those are three digits. */
+    static int parseStatus(byte[] bytes, int start, int end) {
+        int status = end - start == 3 ? 0 : -1;
+        for (int index = start; index < end && status >= 0; index++) {
+            status = bytes[index] >= '0' && bytes[index] <= '9' ? status * 10 + bytes[index] - '0' : -1;
+        }
+        return status;
     }
 
     /** Returns a field's value as a non-negative integer, at most {@link Integer#MAX_VALUE}; -1 if it is not one. */
     public int getNumber(Field field) {
-        return parseNumber(getRawField(field));
+        return parseNumber(getField(field));
     }
 
     /** Parses as {@link #getNumber} does. */

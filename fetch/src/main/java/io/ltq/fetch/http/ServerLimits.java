@@ -1,7 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.netty.handler.codec.http2.Http2Settings;
-
 /**
  * What one origin's HTTP/2 server is known to accept. Servers enforce limits that they do not announce, by ending the connection
  * with everyone's streams, so the limits are learned. See journal/http-bystanders.md. Confined to its event loop.
@@ -33,11 +31,13 @@ final class ServerLimits {
         }
     }
 
-    /** Applies {@code settings}, of a connection that takes {@code streamCount} requests at a time. */
-    void applySettings(Http2Settings settings, long streamCount) {
+    void setMaxStreamCount(long streamCount) {
         maxStreamCount = streamCount;
-        Long announcedBytes = settings.maxHeaderListSize();
-        if (announcedBytes != null && !hasAnnouncedSize) {
+    }
+
+    /** Applies SETTINGS_MAX_HEADER_LIST_SIZE, unless an earlier connection has. */
+    void recordAnnouncedSize(long announcedBytes) {
+        if (!hasAnnouncedSize) {
             hasAnnouncedSize = true;
             maxHeadBytes = (int) Math.min(announcedBytes, Integer.MAX_VALUE);
             maxFieldBytes = maxHeadBytes;

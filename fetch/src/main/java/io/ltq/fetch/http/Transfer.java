@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.ResponseHead.Field;
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -135,8 +134,7 @@ final class Transfer implements Exchange.Handle {
         }
     }
 
-    /** Receives {@code count} bytes at the reader index of {@code source}, which it does not advance. */
-    void receiveContent(ByteBuf source, int count) {
+    void receiveContent(byte[] source, int start, int count) {
         if (receivedBytes % PROGRESS_BYTES + count >= PROGRESS_BYTES) {
             lastProgressNanos = connection.client.clock.updateTime();
         }
@@ -147,7 +145,7 @@ final class Transfer implements Exchange.Handle {
             }
             return;
         }
-        Failure failure = buffer.appendBytes(source, count);
+        Failure failure = buffer.appendBytes(source, start, count);
         if (failure == null) {
             extendWindowIfNeeded(buffer);
         } else {
@@ -158,6 +156,10 @@ final class Transfer implements Exchange.Handle {
     /** Returns whether the server must wait for room in the {@link BodyBudget}. */
     boolean isBlocked() {
         return buffer != null && buffer.isBlocked();
+    }
+
+    boolean hasLargeBody() {
+        return receivedBytes >= BodyBuffer.INITIAL_WINDOW_BYTES;
     }
 
     int getMaxBodyBytes() {

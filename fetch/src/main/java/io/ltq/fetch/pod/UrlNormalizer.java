@@ -21,7 +21,9 @@ final class UrlNormalizer {
     private static final Pattern URL_PARTS = Pattern.compile(
             "(https?)://(?:[^/?#]*@)?(\\[[^\\]/?#]*]|[^:/?#@]+)(?::0*(\\d{1,5})|:)?(/[^?#]*)?(\\?[^#]*)?(?:#.*)?",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-    private static final Pattern HOST_NAME = Pattern.compile("[a-z0-9_*.-]{1,253}");
+    private static final int MAX_HOST_LENGTH = 253;
+    private static final int MAX_LABEL_LENGTH = 63;
+    private static final Pattern HOST_NAME = Pattern.compile("[a-z0-9_*.-]{1," + MAX_HOST_LENGTH + "}");
     private static final HexFormat HEX = HexFormat.of().withUpperCase();
     private static final int MAX_PORT = 65_535;
 
@@ -41,7 +43,10 @@ final class UrlNormalizer {
         }
         int hostStart = secure ? "https://".length() : "http://".length();
         int pathStart = iri.indexOf('/', hostStart);
-        return pathStart >= 0 && isNormalAuthority(iri, hostStart, pathStart) && isNormalPath(iri, pathStart)
+        return pathStart >= 0
+                        && pathStart - hostStart <= MAX_HOST_LENGTH
+                        && isNormalAuthority(iri, hostStart, pathStart)
+                        && isNormalPath(iri, pathStart)
                 ? pathStart
                 : -1;
     }
@@ -69,21 +74,21 @@ final class UrlNormalizer {
     }
 
     private static boolean isNormalAuthority(String iri, int start, int end) {
-        boolean atLabelStart = true;
+        int labelLength = 0;
         for (int index = start; index < end; index++) {
             char character = iri.charAt(index);
             if (contains(LABEL, character)) {
-                if (atLabelStart && character == '0' && contains(LABEL, iri.charAt(index + 1))) {
+                boolean hasLeadingZero = labelLength == 0 && character == '0' && contains(LABEL, iri.charAt(index + 1));
+                if (hasLeadingZero || ++labelLength > MAX_LABEL_LENGTH) {
                     return false;
                 }
-                atLabelStart = false;
-            } else if (character == '.' && !atLabelStart) {
-                atLabelStart = true;
+            } else if (character == '.' && labelLength > 0) {
+                labelLength = 0;
             } else {
-                return character == ':' && !atLabelStart && isNormalPort(iri, index + 1, end);
+                return character == ':' && labelLength > 0 && isNormalPort(iri, index + 1, end);
             }
         }
-        return !atLabelStart;
+        return labelLength > 0;
     }
 
     private static boolean isNormalPort(String iri, int start, int end) {
@@ -98,7 +103,8 @@ final class UrlNormalizer {
         return port != 0 && port != Origin.HTTP_PORT && port != Origin.HTTPS_PORT;
     }
 
-    private static boolean isNormalPath(String iri, int start) {
+    /** Returns whether {@code iri} is certainly in normal form from the slash at {@code start} on. */
+    static boolean isNormalPath(String iri, int start) {
         char previous = 0;
         for (int index = start; index < iri.length(); index++) {
             char character = iri.charAt(index);

@@ -17,6 +17,7 @@ final class UrlPattern {
     /** In lower case, without a trailing slash. */
     private final String path;
 
+    private final int depth;
     private final boolean hostWildcard;
     /** Whether the host's wildcards match numbers only, so that 127.*.*.* does not match 127.a.example.org. */
     private final boolean ipv4;
@@ -24,6 +25,7 @@ final class UrlPattern {
     private UrlPattern(String origin, String path) {
         this.origin = origin;
         this.path = path;
+        this.depth = path.split("/", -1).length - 1;
         this.hostWildcard = origin.contains("*");
         this.ipv4 = IPV4_ORIGIN.matcher(origin).matches();
     }
@@ -59,6 +61,11 @@ final class UrlPattern {
 
     String getPath() {
         return path;
+    }
+
+    /** Returns the number of path segments. */
+    int getDepth() {
+        return depth;
     }
 
     boolean hasHostWildcard() {

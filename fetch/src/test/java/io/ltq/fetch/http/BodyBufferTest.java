@@ -3,8 +3,6 @@ package io.ltq.fetch.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.fetch.FetchConfig;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +12,7 @@ class BodyBufferTest {
 
     private final ClientResources resources =
             new ClientResources(new FetchConfig(0, MAX_BYTES, 1, Duration.ZERO, Duration.ZERO, List.of()));
-    private final ByteBuf source = Unpooled.wrappedBuffer(new byte[MAX_BYTES]);
+    private final byte[] source = new byte[MAX_BYTES];
 
     @Test
     void distinguishesSizeLimitFromOverdrawnBudget() {
@@ -24,10 +22,10 @@ class BodyBufferTest {
             reserved = resources.bodyBudget.tryReserveArrived(MAX_BYTES);
         }
 
-        assertThat(buffer.appendBytes(source, MAX_BYTES).kind()).isEqualTo(Failure.Kind.REFUSED);
+        assertThat(buffer.appendBytes(source, 0, MAX_BYTES).kind()).isEqualTo(Failure.Kind.REFUSED);
         resources.bodyBudget.releaseBody("user", 0, MAX_BYTES, false);
-        assertThat(buffer.appendBytes(source, MAX_BYTES)).isNull();
-        assertThat(buffer.appendBytes(source, 1).kind()).isEqualTo(Failure.Kind.TOO_LARGE);
+        assertThat(buffer.appendBytes(source, 0, MAX_BYTES)).isNull();
+        assertThat(buffer.appendBytes(source, 0, 1).kind()).isEqualTo(Failure.Kind.TOO_LARGE);
     }
 
     @Test
@@ -38,7 +36,7 @@ class BodyBufferTest {
         }
         BodyBuffer first = new BodyBuffer(resources, "user", MAX_BYTES);
         BodyBuffer second = new BodyBuffer(resources, "user", MAX_BYTES);
-        first.appendBytes(source, BodyBuffer.INITIAL_WINDOW_BYTES);
+        first.appendBytes(source, 0, BodyBuffer.INITIAL_WINDOW_BYTES);
 
         assertThat(first.tryExtendWindow()).isZero();
         assertThat(new BodyBuffer(resources, "other", MAX_BYTES).tryExtendWindow())
