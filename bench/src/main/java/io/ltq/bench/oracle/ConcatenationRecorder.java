@@ -8,7 +8,6 @@ import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.engine.ExecutionContext;
 import org.apache.jena.sparql.engine.QueryIterator;
 import org.apache.jena.sparql.engine.binding.Binding;
-import org.apache.jena.sparql.engine.main.OpExecutor;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.NodeValue;
@@ -20,7 +19,7 @@ import org.apache.jena.sparql.function.FunctionEnv;
 import org.jspecify.annotations.Nullable;
 
 /** ARQ's executor with a GROUP_CONCAT that yields the canonical term and records its operands. */
-final class ConcatenationRecorder extends OpExecutor {
+final class ConcatenationRecorder extends SubqueryExecutor {
     private final Set<Concatenation> concatenations;
 
     ConcatenationRecorder(ExecutionContext context, Set<Concatenation> concatenations) {

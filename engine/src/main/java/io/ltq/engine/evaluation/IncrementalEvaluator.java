@@ -35,6 +35,7 @@ final class IncrementalEvaluator implements Evaluator {
     private final ResultStream results;
     private final PrefixMapping prefixes;
     private final boolean streamsAllRows;
+    private final boolean limitsPreviews;
 
     // The dataset's match count when the operators were last drained, and when the last preview began.
     private long drainedMatchCount = NEVER;
@@ -46,12 +47,14 @@ final class IncrementalEvaluator implements Evaluator {
     private int[][] lastPreview = {};
     private boolean isPreviewReady;
 
-    IncrementalEvaluator(ResultPlan plan, OperatorContext context, PrefixMapping prefixes, RowSink sink) {
+    IncrementalEvaluator(
+            ResultPlan plan, OperatorContext context, PrefixMapping prefixes, RowSink sink, boolean limitsPreviews) {
         this.context = context;
         this.dataset = context.getDataset();
         this.root = plan.root().createOperator(context);
         this.results = context.getRegistry().registerState(new ResultStream(plan, context, sink));
         this.prefixes = prefixes;
+        this.limitsPreviews = limitsPreviews;
         this.streamsAllRows = plan.streamsAllRows();
     }
 
@@ -113,7 +116,7 @@ final class IncrementalEvaluator implements Evaluator {
         if (streamsAllRows
                 || rowLimit <= 0
                 || context.getPhase() == Phase.CLOSED
-                || previewTermBytes > MAX_PREVIEW_TERM_BYTES) {
+                || (limitsPreviews && previewTermBytes > MAX_PREVIEW_TERM_BYTES)) {
             return;
         }
         isPreviewRequested |= rowLimit != previewRowLimit || previewedMatchCount != dataset.getMatchCount();

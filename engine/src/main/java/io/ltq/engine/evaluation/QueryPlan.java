@@ -22,9 +22,15 @@ public final class QueryPlan {
     private final Query syntax;
     private final ResultPlan results;
     private final int slotCount;
+    private final boolean isAuxiliary;
 
     QueryPlan(Query syntax) {
-        QueryPlanner planner = new QueryPlanner(syntax);
+        this(syntax, false);
+    }
+
+    private QueryPlan(Query syntax, boolean isAuxiliary) {
+        QueryPlanner planner = new QueryPlanner(syntax, isAuxiliary);
+        this.isAuxiliary = isAuxiliary;
         this.syntax = syntax;
         this.results = planner.planQuery();
         this.slotCount = planner.getSlotCount();
@@ -42,6 +48,15 @@ public final class QueryPlan {
     /** Compiles {@code sparql} with the terms of {@code parameters} in place of the variables of those names. */
     public static QueryPlan compile(String sparql, Map<String, RdfTerm> parameters) throws LtqException {
         return new QueryPlan(QueryParser.parseQuery(sparql, parameters));
+    }
+
+    /**
+     * Compiles a query that steers traversal. Its evaluator must run only between whole documents, and declines no preview.
+     *
+     * @throws LtqException as {@link #compile} does
+     */
+    public static QueryPlan compileAuxiliary(String sparql) throws LtqException {
+        return new QueryPlan(QueryParser.parseQuery(sparql), true);
     }
 
     /** Returns the syntax tree, which must not be modified. */
@@ -82,6 +97,6 @@ public final class QueryPlan {
 
     Evaluator createEvaluator(TermDictionary dictionary, long nowEpochMillis, RowSink sink, ProbeOrder probeOrder) {
         OperatorContext context = new OperatorContext(dictionary, nowEpochMillis, slotCount, probeOrder);
-        return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink);
+        return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, !isAuxiliary);
     }
 }

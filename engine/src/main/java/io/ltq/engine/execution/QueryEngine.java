@@ -88,6 +88,7 @@ public final class QueryEngine {
      * closes {@code log} when the query stops.
      */
     public CompletableFuture<QueryHandle> startQuery(PreparedQuery query, String id, Caller caller, QueryLog log) {
+        long acceptedAtMillis = services.getTimeSource().getEpochMillis();
         QueryHeader header = new QueryHeader(
                 caller.user(),
                 query.getRequest(),
@@ -98,8 +99,8 @@ public final class QueryEngine {
                         query.getVariables(),
                         query.isOrdered(),
                         query.getSeeds(),
-                        query.getReachability()),
-                services.getTimeSource().getEpochMillis(),
+                        query.getRule().createReachability(acceptedAtMillis)),
+                acceptedAtMillis,
                 query.describePlan());
         return new QueryRunner(services, query, LoggedQuery.ofHeader(header), caller, log).startNewQuery();
     }

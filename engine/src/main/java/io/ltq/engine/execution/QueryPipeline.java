@@ -55,6 +55,7 @@ final class QueryPipeline {
     private final PreviewPublisher previews;
     private final ManifestWriter manifest;
     private final EvaluationDeadline evaluationDeadline;
+    private final EvaluationDeadline guardDeadline;
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
@@ -76,7 +77,8 @@ final class QueryPipeline {
                 query.getRule(),
                 query.getRequest().maxDocuments(),
                 services.config().linkPriority(),
-                context.createFetchContext());
+                context.createFetchContext(),
+                logged.header().acceptedAtMillis());
         SliceScheduler scheduler = context.scheduler();
         pacer = new BatchPacer(scheduler, timings);
         traversal = new Traversal(
@@ -85,6 +87,8 @@ final class QueryPipeline {
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         evaluationDeadline.startTimer(context.getTimeoutNanos());
+        guardDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
+        guardDeadline.startTimer(context.getTimeoutNanos());
     }
 
     /** Returns whether the fetcher throttles this query now. If so, a slice starts when it may continue. */
@@ -109,6 +113,7 @@ final class QueryPipeline {
             hasEvaluatorWork = true;
             hasTraversedInSlice = true;
             previews.markStale();
+            checkOrdinaryCost(traversal.getGuardStepCount());
         }
         if (hasEvaluatorWork) {
             runEvaluator();
@@ -128,6 +133,7 @@ final class QueryPipeline {
         if (!context.committer().hasStartedRequiredCommit()) {
             commitRequiredDocuments();
         }
+        guardDeadline.checkDeadline(isCancelled, traversal.getGuardStepCount(), traversal.getStepCount());
         if (context.committer().isCommitting()) {
             return true;
         }
@@ -176,7 +182,7 @@ final class QueryPipeline {
     QueryEnding buildEnding(long nowMillis) {
         DocumentTable documents = traversal.getDocuments();
         ExecutionSnapshot snapshot = takeSnapshot();
-        boolean isComplete = documents.getReasonCounts().isEmpty();
+        boolean isComplete = documents.isComplete();
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
                 context.state().getRows().getSize(),
@@ -217,10 +223,8 @@ final class QueryPipeline {
         hasEvaluatorWork = evaluator.runSlice(STEPS_PER_ROUND);
         if (!hasEvaluatorWork) {
             traversal.onEvaluatorIdle();
-        } else if (++fullRoundCount * STEPS_PER_ROUND
-                > MAX_ORDINARY_STEPS
-                        + MAX_ORDINARY_STEPS_PER_URL * traversal.getDocuments().getSize()) {
-            context.state().markComputeBound();
+        } else {
+            checkOrdinaryCost(++fullRoundCount * STEPS_PER_ROUND);
         }
         boolean isPreview = phase == Phase.TRAVERSING && previews.isComputing();
         timings.finishActivity(isPreview ? QueryTimings.Activity.PREVIEWS : QueryTimings.Activity.EVALUATION);
@@ -239,12 +243,23 @@ final class QueryPipeline {
         int[] counts = traversal
                 .getDocuments()
                 .getLosses()
-                .countDocuments(rule.patterns().size(), rule::getRemainingPatterns, document -> true);
+                .countDocuments(
+                        rule.patterns().size(),
+                        rule::getRemainingPatterns,
+                        document -> !traversal.getDocuments().isSpeculative(document.getIndex()));
         return IntStream.range(0, counts.length)
                 .filter(index -> counts[index] > 0)
                 .mapToObj(index -> new IncompletePattern(
                         PatternFormatter.formatPattern(rule.patterns().get(index), prefixes), counts[index]))
                 .toList();
+    }
+
+    private void checkOrdinaryCost(long stepCount) {
+        if (stepCount
+                > MAX_ORDINARY_STEPS
+                        + MAX_ORDINARY_STEPS_PER_URL * traversal.getDocuments().getSize()) {
+            context.state().markComputeBound();
+        }
     }
 
     private void commitRows() {
@@ -287,7 +302,9 @@ final class QueryPipeline {
     private boolean sendRequests() {
         boolean hasUnsentRequests = traversal.sendRequests();
         timings.finishActivity(QueryTimings.Activity.REQUESTS);
-        if (traversal.getOpenRequestCount() > 0 || traversal.hasWork()) {
+        if (traversal.hasOnlySpeculativeRequests()) {
+            stopFetching(Reason.LIMIT_REACHED);
+        } else if (traversal.getOpenRequestCount() > 0 || traversal.hasWork()) {
             context.scheduler().wakeUpAt(baseDeadlineNanos + engineDelayNanos);
         } else {
             // The rule is exhausted, or any document that remains is beyond the budget.

@@ -128,12 +128,14 @@ final class ChainCompiler {
 
     /** Names each variable that is fetched, with the pattern that finds it, nearest to a seed first. */
     private List<String> describeLinks() {
+        Set<List<Object>> describedLinks = new HashSet<>();
         return links.stream()
                 .sorted(Comparator.comparingInt(Link::targetState))
                 .filter(link ->
                         builder.isFetched(link.targetState()) || !link.pattern().isTriple())
+                .filter(link -> describedLinks.add(
+                        List.of(link.pattern(), link.isInverse(), builder.isFetched(link.targetState()))))
                 .map(this::describeLink)
-                .distinct()
                 .toList();
     }
 

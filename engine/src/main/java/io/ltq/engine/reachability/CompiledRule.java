@@ -3,14 +3,17 @@ package io.ltq.engine.reachability;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Reachability;
+import io.ltq.engine.reachability.demand.DemandRule;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.jena.sparql.core.TriplePath;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The seeds and the rule in effect for a query, with defaults applied. Immutable.
  *
- * @param reachability the rule as the {@code accepted} event and the manifest report it
+ * @param reachability the rule as the {@code accepted} event and the manifest report it, without its link queries
+ * @param demand the guards of {@code links}; null unless the rule is {@code demand}
  * @param required the request's {@code required} path; without starts if it has none
  * @param patterns the query's distinct triple patterns
  */
@@ -18,10 +21,20 @@ public record CompiledRule(
         List<String> seeds,
         Reachability reachability,
         LinkRule links,
+        @Nullable DemandRule demand,
         DocumentScope scope,
         PathAutomaton required,
         List<TriplePath> patterns) {
     private static final int MAX_DESCRIBED_LINES = 100;
+
+    /** Returns the rule as it is reported for an execution in which NOW() is {@code nowEpochMillis}. */
+    public Reachability createReachability(long nowEpochMillis) {
+        return new Reachability(
+                reachability.rule(),
+                reachability.path(),
+                reachability.within(),
+                demand == null ? null : demand.formatLinkQueries(nowEpochMillis));
+    }
 
     public String describeRule() {
         StringBuilder text = new StringBuilder("Reachability: ")
@@ -29,7 +42,7 @@ public record CompiledRule(
         if (reachability.within() != null) {
             text.append(" within ").append(reachability.within());
         }
-        List<String> lines = links.describeLinks();
+        List<String> lines = demand == null ? links.describeLinks() : demand.description();
         lines.stream()
                 .limit(MAX_DESCRIBED_LINES)
                 .forEach(line -> text.append("\n  ").append(line));

@@ -8,6 +8,8 @@ import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.engine.evaluation.syntax.QueryParser;
+import io.ltq.engine.reachability.demand.DemandCompiler;
+import io.ltq.engine.reachability.demand.DemandRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,18 +51,25 @@ public final class RuleCompiler {
                         parsePath("reachability.path", requireNonNull(reachability.path()), query),
                         seeds,
                         query.getPrefixMapping());
-            case QUERY -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
-            case DEMAND -> throw new LtqException(ErrorCode.INVALID_REQUEST, "rule \"demand\" is not supported yet");
+            case QUERY, DEMAND -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
             case MATCH -> PatternRule.compileMatch(patterns);
             case SOLID -> PatternRule.compileSolid(patterns, seeds);
             case ALL -> PatternRule.compileAll();
             case NONE -> PatternRule.compileNone();
         };
+        DemandRule demand =
+                reachability.rule() == Reachability.Rule.DEMAND ? DemandCompiler.compileGuards(query, seeds) : null;
         PathAutomaton required = request.required() == null
                 ? new AutomatonBuilder().buildAutomaton(false, List.of())
                 : compilePath(parsePath("required", request.required(), query), seeds, query.getPrefixMapping());
         return new CompiledRule(
-                seeds, reachability, links, new DocumentScope(reachability.within()), required, patterns.getPatterns());
+                seeds,
+                reachability,
+                links,
+                demand,
+                new DocumentScope(reachability.within()),
+                required,
+                patterns.getPatterns());
     }
 
     private static List<String> selectSeeds(@Nullable List<String> requested, Query query, QueryPatterns patterns) {

@@ -46,10 +46,15 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
         }
         nextIndex++;
         String discoveredFrom = supplierUrl == null ? null : new String(supplierUrl, UTF_8);
-        return toEntry(new String(url, UTF_8), discoveredFrom, outcomeCodec.readOutcome(input));
+        int tag = input.readUnsignedInt();
+        boolean isSpeculative = tag == OutcomeCodec.SPECULATIVE;
+        DocumentOutcome outcome =
+                isSpeculative ? outcomeCodec.readOutcome(input) : outcomeCodec.readOutcome(tag, input);
+        return toEntry(new String(url, UTF_8), discoveredFrom, outcome, isSpeculative ? true : null);
     }
 
-    private static ManifestEntry toEntry(String url, @Nullable String discoveredFrom, DocumentOutcome outcome) {
+    private static ManifestEntry toEntry(
+            String url, @Nullable String discoveredFrom, DocumentOutcome outcome, @Nullable Boolean speculative) {
         Outcome kind = outcome.kind();
         if (outcome instanceof DocumentOutcome.Read read) {
             String sha256 = HexFormat.of().formatHex(read.copySha256());
@@ -66,11 +71,22 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                     null,
                     read.reason(),
                     null,
-                    null);
+                    speculative);
         }
         if (outcome instanceof DocumentOutcome.Redirected redirect) {
             return new ManifestEntry(
-                    url, kind, discoveredFrom, null, null, null, redirect.location(), null, null, null, null, null);
+                    url,
+                    kind,
+                    discoveredFrom,
+                    null,
+                    null,
+                    null,
+                    redirect.location(),
+                    null,
+                    null,
+                    null,
+                    null,
+                    speculative);
         }
         DocumentOutcome.Unread unread = (DocumentOutcome.Unread) outcome;
         Integer httpStatus = unread.httpStatus() == 0 ? null : unread.httpStatus();
@@ -86,6 +102,6 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                 unread.contentType(),
                 unread.reason(),
                 unread.detail(),
-                null);
+                speculative);
     }
 }

@@ -74,6 +74,9 @@ public final class ManifestWriter {
                 | (document.isSupplier() ? IS_SUPPLIER : 0);
         output.writeSigned(((long) (supplierIndex - previousSupplierIndex) << FLAG_BITS) | flags);
         output.writeFrontCoded(dictionary, urlTerm, Math.max(sharedWithPrevious, sharedWithSupplier));
+        if (documents.isSpeculative(document.getIndex())) {
+            output.writeUnsigned(OutcomeCodec.SPECULATIVE);
+        }
         outcomeCodec.writeOutcome(requireNonNull(document.getOutcome()), output);
         previousUrlTerm = urlTerm;
         previousSupplierIndex = supplierIndex;

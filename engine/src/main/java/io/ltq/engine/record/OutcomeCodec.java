@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Encodes or decodes one sequence of document outcomes. Stateful: each fetch time is relative to the one before. */
 final class OutcomeCodec {
+    /** A tag that precedes the outcome of a speculative manifest entry. */
+    static final int SPECULATIVE = 62;
+
     private static final int READ_ANONYMOUS = 0;
     private static final int READ_CREDENTIALED = 1;
     private static final int REDIRECTED = 2;
@@ -59,7 +62,10 @@ final class OutcomeCodec {
     }
 
     DocumentOutcome readOutcome(ByteReader input) {
-        int tag = input.readUnsignedInt();
+        return readOutcome(input.readUnsignedInt(), input);
+    }
+
+    DocumentOutcome readOutcome(int tag, ByteReader input) {
         return switch (tag) {
             case READ_ANONYMOUS, READ_CREDENTIALED, READ_ANONYMOUS_COPY -> {
                 previousFetchedAtMillis += input.readSigned();

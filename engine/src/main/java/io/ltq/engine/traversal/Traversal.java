@@ -4,7 +4,9 @@ import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.demand.DemandRule;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.traversal.demand.DemandExtractor;
 import io.ltq.engine.traversal.frontier.Frontier;
 import io.ltq.engine.traversal.graph.Derivations;
 import io.ltq.engine.traversal.graph.Document;
@@ -48,6 +50,9 @@ public final class Traversal {
     private final LinkExtractor extractor;
     private final RequiredFirstQueue requiredFirst;
     private final RequiredDocuments required;
+    /** The extractor, if the rule holds back links. */
+    private final @Nullable DemandExtractor demand;
+
     private final DocumentLoader loader;
     private final RequestPrioritizer prioritizer;
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
@@ -82,7 +87,11 @@ public final class Traversal {
         prioritizer = new RequestPrioritizer(evaluator);
         documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
         plan.rule().seeds().forEach(documents::addSeed);
-        extractor = LinkExtractor.create(plan.rule().links(), dictionary, documents);
+        DemandRule guards = plan.rule().demand();
+        demand = guards == null || guards.linkPlan() == null
+                ? null
+                : new DemandExtractor(plan.rule(), dictionary, documents, plan.nowEpochMillis(), pinnedDocuments);
+        extractor = demand != null ? demand : LinkExtractor.create(plan.rule().links(), dictionary, documents);
         required = new RequiredDocuments(plan.rule().required(), dictionary, documents, requiredFirst::releaseDocument);
         Set<TripleSelector> selectors = new LinkedHashSet<>(evaluator.getSelectors());
         selectors.addAll(extractor.getSelectors());
@@ -93,7 +102,16 @@ public final class Traversal {
 
     /** Returns whether {@link #runSteps} has anything to do. Requests are sent only by {@link #sendRequests}. */
     public boolean hasWork() {
-        return isProcessingDocument() || !restorableDocuments.isEmpty() || loader.hasWork() || hasDocumentsToSkip();
+        return isProcessingDocument()
+                || !restorableDocuments.isEmpty()
+                || loader.hasWork()
+                || hasDocumentsToSkip()
+                || (demand != null && demand.hasIdleWork());
+    }
+
+    /** Returns whether every demanded document has its outcome and top-k excludes those that remain. */
+    public boolean hasOnlySpeculativeRequests() {
+        return demand != null && demand.isExhausted();
     }
 
     /** Does about {@code stepBudget} steps, a step being one triple or one transition. */
@@ -101,7 +119,7 @@ public final class Traversal {
         int stepCount = 0;
         while (stepCount < stepBudget && hasWork()) {
             if (!isProcessingDocument()) {
-                stepCount += settleNextDocument();
+                stepCount += settleNextDocument(stepBudget);
             }
             if (required.hasWork()) {
                 stepCount += runRequiredSteps(stepBudget);
@@ -164,6 +182,9 @@ public final class Traversal {
             stopOutcomes =
                     new StopOutcomes(DocumentOutcome.ofReason(reason), DocumentOutcome.ofReason(unrequestedReason));
             loader.stopLoading();
+            if (demand != null) {
+                demand.closeInput();
+            }
         }
     }
 
@@ -198,8 +219,14 @@ public final class Traversal {
         return loader.takeParserCpuNanos();
     }
 
+    /** Returns the number of steps so far, apart from {@link #getGuardStepCount}. */
     public long getStepCount() {
-        return totalStepCount;
+        return totalStepCount - getGuardStepCount();
+    }
+
+    /** Returns the steps of evaluating link queries, which, like those of any query, need not be linear in the input. */
+    public long getGuardStepCount() {
+        return demand == null ? 0 : demand.getEvaluationStepCount();
     }
 
     public long getRetainedBytes() {
@@ -251,13 +278,13 @@ public final class Traversal {
         return stopOutcomes != null && nextSkipIndex < documents.getSize();
     }
 
-    private int settleNextDocument() {
+    private int settleNextDocument(int stepBudget) {
         if (!restorableDocuments.isEmpty()) {
             restoreDocument(restorableDocuments.remove());
-        } else if (stopOutcomes != null) {
+        } else if (stopOutcomes != null && hasDocumentsToSkip()) {
             skipDocument(documents.getDocument(nextSkipIndex++), stopOutcomes);
         } else {
-            return loader.runTask();
+            return demand == null || loader.hasWork() ? loader.runTask() : demand.runIdleSteps(stepBudget);
         }
         return 1;
     }

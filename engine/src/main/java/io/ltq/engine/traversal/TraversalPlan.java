@@ -6,8 +6,13 @@ import io.ltq.engine.traversal.frontier.FairShareFrontier;
 import io.ltq.engine.traversal.frontier.FifoFrontier;
 import io.ltq.engine.traversal.frontier.Frontier;
 
-/** What one query traverses, and on whose behalf. */
-public record TraversalPlan(CompiledRule rule, int maxDocuments, LinkPriority linkPriority, FetchContext fetchContext) {
+/** What one query traverses, on whose behalf, and its value of NOW(). */
+public record TraversalPlan(
+        CompiledRule rule,
+        int maxDocuments,
+        LinkPriority linkPriority,
+        FetchContext fetchContext,
+        long nowEpochMillis) {
     Frontier createFrontier() {
         return linkPriority == LinkPriority.FIFO
                 ? new FifoFrontier(maxDocuments)

@@ -71,10 +71,7 @@ class RequiredDocumentsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            value = Reachability.Rule.class,
-            names = {"PATH", "DEMAND"},
-            mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(value = Reachability.Rule.class, names = "PATH", mode = EnumSource.Mode.EXCLUDE)
     void readsPathUnderEveryRule(Reachability.Rule rule) {
         web.putResponse("blocks", SimulatedWeb.createRedirect("moved"));
         web.putTurtle("moved", "<blocks> :next <page2> .");

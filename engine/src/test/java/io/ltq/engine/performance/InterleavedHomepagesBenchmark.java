@@ -1,6 +1,8 @@
 package io.ltq.engine.performance;
 
 import com.sun.management.ThreadMXBean;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
 import io.ltq.engine.execution.Caller;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
@@ -15,13 +17,14 @@ import io.ltq.simulator.world.WorldSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Measures the executor's cost per document with the reference mix of homepages interleaved on one thread. Responses
  * arrive every simulated millisecond, and the core's caches are evicted in between, as a node's I/O evicts them.
- * Arguments: the number of runs and the number of queries per run.
+ * Arguments: the number of runs, the number of queries per run and, optionally, the rule.
  */
 public final class InterleavedHomepagesBenchmark {
     private static final int ARRIVAL_INTERVAL_MILLIS = 150;
@@ -37,15 +40,22 @@ public final class InterleavedHomepagesBenchmark {
     private final byte[] evictionBuffer = new byte[8 << 20];
     private final List<SimulatedLog> logs = new ArrayList<>();
     private final List<CompletableFuture<QueryHandle>> queries = new ArrayList<>();
+    private final Reachability.Rule rule;
     private long cpuNanos;
+    private long compileNanos;
     private long allocatedBytes;
     private long peakRetainedBytes;
 
-    private InterleavedHomepagesBenchmark() {}
+    private InterleavedHomepagesBenchmark(Reachability.Rule rule) {
+        this.rule = rule;
+    }
 
     public static void main(String[] arguments) {
+        Reachability.Rule rule = arguments.length > 2
+                ? Reachability.Rule.valueOf(arguments[2].toUpperCase(Locale.ROOT))
+                : Reachability.Rule.QUERY;
         for (int remainingRuns = Integer.parseInt(arguments[0]); remainingRuns > 0; remainingRuns--) {
-            InterleavedHomepagesBenchmark benchmark = new InterleavedHomepagesBenchmark();
+            InterleavedHomepagesBenchmark benchmark = new InterleavedHomepagesBenchmark(rule);
             benchmark.runQueries(Integer.parseInt(arguments[1]));
             if (remainingRuns == 1) {
                 System.out.println(benchmark.queries.get(0).join().getExplanation());
@@ -73,7 +83,12 @@ public final class InterleavedHomepagesBenchmark {
         SimulatedLog log = new SimulatedLog(scheduler, List.of());
         logs.add(log);
         Caller caller = new Caller(Integer.toString(query.viewer()), null);
-        queries.add(engine.startQuery(engine.prepareQuery(query.toRequest()), "query-" + logs.size(), caller, log));
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        QueryRequest request = QueryRequest.newBuilder(query.toRequest().query())
+                .setReachability(Reachability.ofRule(rule))
+                .build();
+        queries.add(engine.startQuery(engine.prepareQuery(request), "query-" + logs.size(), caller, log));
+        compileNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     }
 
     private void evictCaches() {
@@ -93,7 +108,7 @@ public final class InterleavedHomepagesBenchmark {
 
     private String formatReport() {
         long documentCount = engine.getStatistics().getDocumentsRead();
-        return "%d documents, %d rows, %d log records, peak %d MB; per document: %d ns, %d bytes allocated"
+        return "%d documents, %d rows, %d log records, peak %d MB; per document: %d ns, %d bytes allocated; per query: %d us, and %d us to compile"
                 .formatted(
                         documentCount,
                         queries.stream()
@@ -102,6 +117,8 @@ public final class InterleavedHomepagesBenchmark {
                         logs.stream().mapToInt(log -> log.getRecords().size()).sum(),
                         peakRetainedBytes >> 20,
                         cpuNanos / documentCount,
-                        allocatedBytes / documentCount);
+                        allocatedBytes / documentCount,
+                        cpuNanos / queries.size() / 1000,
+                        compileNanos / queries.size() / 1000);
     }
 }

@@ -49,6 +49,8 @@ public final class RandomScenario {
             "select * { <d0> W ?g graph ?g { ?a :value ?v } }",
             "select * { <d0> :value ?v . ?a :value ?v . ?a P ?b }",
             "select * { ?a P ?b . ?b :value ?v . ?c P ?c }",
+            "select * { <d0> P ?a . ?a :value ?v ; P ?b . ?b :value ?w filter(?v > 3) }",
+            "select ?v ?w { <d0> P ?a . ?a :value ?v ; P ?b . ?b :value ?w } order by desc(?v) ?w limit 2",
             "ask { <d0> P ?a . ?a P ?b . ?b :value 4 }");
 
     private final Random random;
@@ -89,12 +91,13 @@ public final class RandomScenario {
     private Reachability generateRule() {
         List<String> within =
                 random.nextInt(6) == 0 ? List.of(SimulatedWeb.ORIGIN + "d1", SimulatedWeb.ORIGIN + "d2") : null;
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(17)) {
             case 0, 1, 2 -> new Reachability(Reachability.Rule.PATH, generatePath(3), within);
             case 3 -> new Reachability(Reachability.Rule.MATCH, null, within);
             case 4 ->
                 new Reachability(random.nextInt(4) == 0 ? Reachability.Rule.NONE : Reachability.Rule.ALL, null, within);
             case 5, 6 -> new Reachability(Reachability.Rule.SOLID, null, within);
+            case 7, 8, 9, 10, 11 -> new Reachability(Reachability.Rule.DEMAND, null, within);
             default -> new Reachability(Reachability.Rule.QUERY, null, within);
         };
     }

@@ -4,9 +4,11 @@ import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.expression.ExpressionTrees;
 import io.ltq.engine.evaluation.join.BinaryJoinNode;
 import io.ltq.engine.evaluation.join.Correlation;
+import io.ltq.engine.evaluation.join.DocumentOptionalNode;
 import io.ltq.engine.evaluation.modifier.ProjectNode;
 import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.scan.PatternNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +47,14 @@ final class OptionalPlanner {
         }
         PipelineBuilder right =
                 new PipelineBuilder(patterns, scope, patterns.planPattern(op.getRight(), scope, leftValues));
+        if (context.seesWholeDocuments()
+                && op.getExprs() == null
+                && !scope.graph().getSlots().isEmpty()
+                && left.getSchema().emission() == Emission.STREAMING
+                && right.getPlan() instanceof PatternNode pattern
+                && left.getSchema().determinesSlots(left.getSlots(), pattern.getSchema())) {
+            return new DocumentOptionalNode(left, pattern);
+        }
         List<Expr> rightConditions = new ArrayList<>();
         List<Expr> joinConditions = new ArrayList<>();
         for (Expr condition : op.getExprs() == null ? new ExprList() : ExprList.splitConjunction(op.getExprs())) {

@@ -33,9 +33,11 @@ final class PlanningContext {
     private final PrefixMapping prefixes;
     private final GraphScope defaultGraph;
     private final @Nullable Set<String> namedGraphUrls;
+    private final boolean seesWholeDocuments;
     private int patternCount;
 
-    PlanningContext(Query query) {
+    PlanningContext(Query query, boolean seesWholeDocuments) {
+        this.seesWholeDocuments = seesWholeDocuments;
         boolean isRestricted = query.hasDatasetDescription();
         this.prefixes = query.getPrefixMapping();
         this.defaultGraph = new GraphScope(GraphScope.MERGED, isRestricted ? Set.copyOf(query.getGraphURIs()) : null);
@@ -102,6 +104,11 @@ final class PlanningContext {
     PatternNode createPattern(Triple triple, GraphScope graph, @Nullable TriplePath source) {
         PlanNode.checkNodeCount(++patternCount);
         return new PatternNode(TriplePattern.of(triple, this::getSlot, graph, source), prefixes);
+    }
+
+    /** Returns whether the operators run only when every document that has a triple has all of them. */
+    boolean seesWholeDocuments() {
+        return seesWholeDocuments;
     }
 
     GraphScope getDefaultGraph() {

@@ -29,9 +29,10 @@ public final class QueryPlanner {
     private final PatternPlanner patterns;
     private final Scope scope;
 
-    public QueryPlanner(Query query) {
+    /** With {@code seesWholeDocuments}, the plan may assume that a document has all of its triples or none. */
+    public QueryPlanner(Query query, boolean seesWholeDocuments) {
         this.query = query;
-        this.context = new PlanningContext(query);
+        this.context = new PlanningContext(query, seesWholeDocuments);
         this.patterns = new PatternPlanner(context);
         this.scope = Scope.ofGraph(context.getDefaultGraph());
     }

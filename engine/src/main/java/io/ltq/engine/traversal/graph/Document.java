@@ -6,12 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One reachable URL of a query. Its outcome is set once. Confined to the query's thread. */
 public final class Document {
-    private final int index;
+    private static final int NO_INDEX = -1;
+
     private final int urlTerm;
     private final @Nullable Document supplier;
 
     /** The visit whose walk found this document; null for a seed, a redirect target and under a pattern rule. */
     final @Nullable Visit discoveringVisit;
+
+    /** {@link #NO_INDEX} while a guard holds this document back from the table. */
+    int index = NO_INDEX;
 
     /** Null for a read document, whose outcome is in {@link #content}. */
     @Nullable
@@ -48,14 +52,13 @@ public final class Document {
     /** See {@link EdgeIndex}; built on the first step in this document. */
     long @Nullable [] edges;
 
-    Document(int index, int urlTerm, @Nullable Document supplier, @Nullable Visit discoveringVisit) {
-        this.index = index;
+    Document(int urlTerm, @Nullable Document supplier, @Nullable Visit discoveringVisit) {
         this.urlTerm = urlTerm;
         this.supplier = supplier;
         this.discoveringVisit = discoveringVisit;
     }
 
-    /** Returns the index in discovery order, which is greater than the supplier's. */
+    /** Returns the index in the table, which is greater than the supplier's. */
     public int getIndex() {
         return index;
     }
@@ -102,7 +105,11 @@ public final class Document {
         return isRead() || unreadOutcome != null;
     }
 
-    boolean isRead() {
+    boolean isAdmitted() {
+        return index != NO_INDEX;
+    }
+
+    public boolean isRead() {
         return triplesStart > 0;
     }
 

@@ -15,8 +15,14 @@ public interface LinkExtractor {
     /** Creates the extractor for {@code rule}. The seeds' documents must be in {@code documents}, without outcomes. */
     static LinkExtractor create(LinkRule rule, TermDictionary dictionary, DocumentTable documents) {
         return rule instanceof PathAutomaton automaton
-                ? new PathLinkExtractor(automaton, dictionary, documents)
+                ? new PathLinkExtractor(automaton, dictionary, documents, null)
                 : new PatternLinkExtractor((PatternRule) rule, dictionary, documents);
+    }
+
+    /** Creates an extractor that adds a linked document to the table only once {@code gate} has released it. */
+    static LinkExtractor createGated(
+            PathAutomaton automaton, TermDictionary dictionary, DocumentTable documents, LinkGate gate) {
+        return new PathLinkExtractor(automaton, dictionary, documents, gate);
     }
 
     /** Returns selectors that together cover every triple that the rule can use. */

@@ -53,16 +53,19 @@ final class PathLinkExtractor implements LinkExtractor {
     private final PathAutomaton automaton;
     private final TermDictionary dictionary;
     private final DocumentTable documents;
+    private final @Nullable LinkGate gate;
     private final EdgeIndex edgeIndex;
     private final BitSet[] visitedTermsByState;
     private final LongOpenHashSet expansionKeys = new LongOpenHashSet();
     private final Queue<Expansion> expansions = new ArrayDeque<>();
     private long visitBytes;
 
-    PathLinkExtractor(PathAutomaton automaton, TermDictionary dictionary, DocumentTable documents) {
+    PathLinkExtractor(
+            PathAutomaton automaton, TermDictionary dictionary, DocumentTable documents, @Nullable LinkGate gate) {
         this.automaton = automaton;
         this.dictionary = dictionary;
         this.documents = documents;
+        this.gate = gate;
         edgeIndex = new EdgeIndex(automaton, dictionary);
         visitedTermsByState = new BitSet[automaton.getStateCount()];
         Arrays.setAll(visitedTermsByState, state -> new BitSet());
@@ -154,7 +157,7 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private void followEdge(long edge, int state, Expansion origin) {
         int term = EdgeIndex.getTarget(edge);
-        Document ownDocument = addLink(edge, origin);
+        Document ownDocument = findLink(edge, origin);
         boolean hasTransitions = !automaton.getTransitions(state).isEmpty();
         if (hasTransitions) {
             addExpansion(origin.visit, origin.document, term, state);
@@ -163,6 +166,9 @@ final class PathLinkExtractor implements LinkExtractor {
             return;
         }
         documents.getLosses().recordState(ownDocument, state);
+        if (gate == null || gate.isReleased(ownDocument)) {
+            documents.admitDocument(ownDocument);
+        }
         if (hasTransitions && ownDocument != origin.document) {
             addVisit(term, state, ownDocument, origin.visit);
         } else if (automaton.usesExtendedProfile(state)) {
@@ -177,8 +183,12 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     private void followProfileEdge(long edge, Expansion origin) {
-        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? addLink(edge, origin) : null;
+        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? findLink(edge, origin) : null;
         if (profile != null) {
+            documents.admitDocument(profile);
+            if (gate != null) {
+                gate.addProfileLink(origin.document, profile);
+            }
             Visit visit = new Visit(origin.visit.term, origin.visit.state, profile, origin.visit);
             visit.isInProfile = true;
             int state = visit.state == PROFILE_STATE ? origin.visit.document.firstState : visit.state;
@@ -188,9 +198,9 @@ final class PathLinkExtractor implements LinkExtractor {
         }
     }
 
-    private @Nullable Document addLink(long edge, Expansion origin) {
+    private @Nullable Document findLink(long edge, Expansion origin) {
         int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
-        return documents.addLink(
+        return documents.findLink(
                 EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), origin.document, origin.visit);
     }
 

@@ -1,0 +1,127 @@
+package io.ltq.engine.reachability.demand;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ltq.api.LtqException;
+import io.ltq.engine.evaluation.QueryPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.query.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the guards of a query: {@link ScopeAnalysis} finds the necessary conditions of each pattern,
+ * {@link GuardBuilder} applies them to the chains, and {@link GuardWriter} writes the result. The engine then evaluates
+ * the same text that it publishes. A query that allows no safe guard, or is too large, follows every link.
+ */
+public final class DemandCompiler {
+    private static final int MAX_CHARACTERS = 100_000;
+    private static final String EVERY_LINK = "SELECT DISTINCT ?link WHERE { { ?link ?p ?o } UNION { ?s ?p ?link } }";
+
+    private final SparqlWriter writer;
+    private final @Nullable LeaderQuery leaders;
+    private final List<GuardWriter.GuardText> guards;
+    private final String leaderHead;
+
+    private DemandCompiler(Query query, List<String> seeds) {
+        if (query.isDescribeType()) {
+            throw new UnguardableException("DESCRIBE looks in every document read");
+        }
+        Set<Node> seedNodes = seeds.stream().map(NodeFactory::createURI).collect(Collectors.toCollection(HashSet::new));
+        LeaderQuery candidate = LeaderQuery.findLeaderQuery(query);
+        ScopeAnalysis analysis = new ScopeAnalysis(query, seedNodes, candidate == null ? null : candidate.key());
+        List<Guard> built = GuardBuilder.buildGuards(analysis, seedNodes);
+        writer = new SparqlWriter(query);
+        GuardWriter guardWriter = new GuardWriter(analysis.getTable(), writer);
+        requireShortText(built.stream().mapToLong(guardWriter::measureGuard).sum());
+        guards = built.stream().map(guardWriter::formatGuard).toList();
+        leaders = guards.stream().anyMatch(guard -> guard.key() != null) ? candidate : null;
+        leaderHead = leaders == null ? "" : leaders.formatHead(writer);
+    }
+
+    /** Returns the guards of {@code query}, which must be valid and supported. */
+    public static DemandRule compileGuards(Query query, List<String> seeds) {
+        try {
+            return new DemandCompiler(query, seeds).createRule();
+        } catch (UnguardableException e) {
+            return createUnguardedRule(requireNonNull(e.getMessage()));
+        } catch (LtqException e) {
+            return createUnguardedRule("its link queries exceed a limit: " + e.getDetail());
+        }
+    }
+
+    private static DemandRule createUnguardedRule(String cause) {
+        return new DemandRule(List.of(EVERY_LINK), null, null, List.of("no guards, because " + cause));
+    }
+
+    private static void requireShortText(long characterCount) {
+        UnguardableException.requireAtMost(characterCount, MAX_CHARACTERS, "characters");
+    }
+
+    private DemandRule createRule() {
+        List<String> linkQueries = new ArrayList<>();
+        long characterCount = 0;
+        for (GuardWriter.GuardText guard : guards) {
+            String text = writer.addPrologue(formatLinkQuery(guard));
+            requireShortText(characterCount += text.length());
+            linkQueries.add(text);
+        }
+        String branches = guards.isEmpty()
+                ? "VALUES ?link {}"
+                : guards.stream().map(DemandCompiler::formatBranch).collect(Collectors.joining(" UNION "));
+        QueryPlan linkPlan = compileText("SELECT DISTINCT ?link ?linkKey ?linkSource { " + branches + " }");
+        return new DemandRule(linkQueries, linkPlan, compileTopK(), describeGuards());
+    }
+
+    private QueryPlan compileText(String body) {
+        return QueryPlan.compileAuxiliary(writer.addPrologue(body));
+    }
+
+    private DemandRule.@Nullable TopK compileTopK() {
+        if (leaders == null) {
+            return null;
+        }
+        QueryPlan plan = compileText(leaderHead + " LIMIT " + leaders.rowCount() + leaders.formatTail(writer));
+        int keyColumn = plan.getVariables().indexOf(leaders.key().getVarName());
+        return new DemandRule.TopK(plan, keyColumn, leaders.isDescending(), leaders.rowCount());
+    }
+
+    private String formatLinkQuery(GuardWriter.GuardText guard) {
+        List<String> lines = new ArrayList<>(guard.lines());
+        if (leaders != null && guard.key() != null) {
+            String lastLeader =
+                    leaderHead + " OFFSET " + (leaders.rowCount() - 1) + " LIMIT 1" + leaders.formatTail(writer);
+            lines.add(
+                    0,
+                    "OPTIONAL { SELECT (" + leaders.key() + " AS ?linkThreshold) WHERE {\n" + lastLeader.indent(4)
+                            + "  } }");
+            lines.add("FILTER (!COALESCE(" + guard.key() + (leaders.isDescending() ? " < " : " > ")
+                    + "?linkThreshold, false))");
+        }
+        return "SELECT DISTINCT (" + guard.link() + " AS ?link) WHERE {\n  " + String.join("\n  ", lines) + "\n}";
+    }
+
+    private static String formatBranch(GuardWriter.GuardText guard) {
+        return "{ SELECT (" + guard.link() + " AS ?link)"
+                + (guard.key() == null ? "" : " (" + guard.key() + " AS ?linkKey)")
+                + (guard.isKeyListed() ? " ?linkSource" : "")
+                + " { " + String.join(" ", guard.lines()) + " } }";
+    }
+
+    private List<String> describeGuards() {
+        List<String> lines = new ArrayList<>();
+        for (GuardWriter.GuardText guard : guards) {
+            lines.add("follows " + guard.link() + " where");
+            guard.lines().forEach(line -> lines.add("  " + line));
+            if (leaders != null && guard.key() != null) {
+                lines.add("  " + guard.key() + " can be in the first " + leaders.rowCount() + " rows");
+            }
+        }
+        return lines;
+    }
+}

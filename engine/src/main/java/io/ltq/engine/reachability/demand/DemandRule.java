@@ -1,0 +1,32 @@
+package io.ltq.engine.reachability.demand;
+
+import io.ltq.engine.evaluation.QueryPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The guards of the {@code demand} rule, as the contract publishes them and as the engine evaluates them. Immutable.
+ *
+ * @param linkQueries self-contained SELECT queries that project {@code ?link}; they may still call NOW()
+ * @param linkPlan the union of the link queries without their threshold, or null if the rule holds back no link. A row
+ *     is the link, the sort key that the threshold restricts, if any, and the document that lists that key, if any
+ * @param topK null unless a link query has a threshold
+ * @param description the guards in the query's own variables and prefixes
+ */
+public record DemandRule(
+        List<String> linkQueries,
+        @Nullable QueryPlan linkPlan,
+        @Nullable TopK topK,
+        List<String> description) {
+    /**
+     * How to compute the threshold: it is column {@code keyColumn} of row {@code rowCount}, the last, of {@code leaderPlan}.
+     */
+    public record TopK(QueryPlan leaderPlan, int keyColumn, boolean isDescending, int rowCount) {}
+
+    /** Returns the link queries of an execution in which NOW() is {@code nowEpochMillis}. */
+    public List<String> formatLinkQueries(long nowEpochMillis) {
+        return linkQueries.stream()
+                .map(text -> SparqlWriter.substituteNow(text, nowEpochMillis))
+                .toList();
+    }
+}

@@ -1,0 +1,133 @@
+package io.ltq.engine.reachability.demand;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
+
+/** Writes guards as SPARQL graph patterns. */
+final class GuardWriter {
+    /**
+     * A guard as text, without its threshold.
+     *
+     * @param key the variable that the threshold restricts, or null
+     * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
+     */
+    record GuardText(Var link, List<String> lines, @Nullable Var key, boolean isKeyListed) {}
+
+    private final ConditionTable table;
+    private final SparqlWriter writer;
+    private final Map<Integer, String> textsById = new HashMap<>();
+
+    GuardWriter(ConditionTable table, SparqlWriter writer) {
+        this.table = table;
+        this.writer = writer;
+    }
+
+    /** Returns about the number of characters of {@code guard}. It writes each condition once, whatever its uses. */
+    long measureGuard(Guard guard) {
+        return collectConditions(guard).stream()
+                .mapToLong(id -> formatCondition(id).length())
+                .sum();
+    }
+
+    /** Conditions that share no variable with the link go into EXISTS, because joining them would form a product. */
+    GuardText formatGuard(Guard guard) {
+        BitSet remaining = collectConditions(guard);
+        int thresholdId = remaining.stream()
+                .filter(id -> table.getCondition(id) instanceof Condition.Threshold)
+                .findFirst()
+                .orElse(-1);
+        Var key = thresholdId < 0 ? null : ((Condition.Threshold) table.getCondition(thresholdId)).key();
+        BitSet connected = removeComponent(remaining, key == null ? List.of(guard.link()) : List.of(guard.link(), key));
+        connected.and(guard.conditions());
+
+        List<String> lines = new ArrayList<>();
+        Guard.Listing listing = guard.listing();
+        if (listing != null) {
+            connected.clear(listing.linkPattern());
+        }
+        lines.addAll(formatConditions(connected));
+        if (listing != null) {
+            addListing(listing, lines);
+        }
+        while (!remaining.isEmpty()) {
+            int first = remaining.nextSetBit(0);
+            BitSet component = removeComponent(remaining, table.getVariables(first));
+            component.set(first);
+            remaining.clear(first);
+            lines.add("FILTER EXISTS { " + String.join(" ", formatConditions(component)) + " }");
+        }
+        return new GuardText(
+                guard.link(), lines, key, key != null && !guard.conditions().get(thresholdId));
+    }
+
+    private static BitSet collectConditions(Guard guard) {
+        Guard.Listing listing = guard.listing();
+        return ConditionTable.createUnion(guard.conditions(), listing == null ? new BitSet() : listing.conditions());
+    }
+
+    /** Removes and returns the members of {@code ids} that shared variables connect to {@code startVariables}. */
+    private BitSet removeComponent(BitSet ids, Collection<Var> startVariables) {
+        Set<Var> variables = new HashSet<>(startVariables);
+        BitSet component = new BitSet();
+        BitSet added;
+        do {
+            added = ConditionTable.selectIds(ids, id -> !Collections.disjoint(table.getVariables(id), variables));
+            variables.addAll(table.collectVariables(added));
+            component.or(added);
+            ids.andNot(added);
+        } while (!added.isEmpty());
+        return component;
+    }
+
+    /** A document is read as a whole, so these OPTIONALs are monotone in the set of documents. */
+    private void addListing(Guard.Listing listing, List<String> lines) {
+        BitSet properties = ConditionTable.selectIds(listing.conditions(), id -> !table.isFilter(id));
+        List<Node> values = properties.stream()
+                .mapToObj(id -> ((Condition.Pattern) table.getCondition(id)).getObject())
+                .toList();
+        lines.add(properties.stream()
+                .mapToObj(id -> " OPTIONAL { " + formatCondition(id) + " }")
+                .collect(Collectors.joining(
+                        "",
+                        "GRAPH " + VariableScope.LINK_SOURCE + " { " + formatCondition(listing.linkPattern()),
+                        " }")));
+        listing.conditions().stream()
+                .filter(id -> table.getCondition(id) instanceof Condition.Filter)
+                .forEach(id -> lines.add(values.stream()
+                        .filter(table.getVariables(id)::contains)
+                        .map(value -> "!BOUND(" + value + ") || ")
+                        .collect(Collectors.joining("", "FILTER (", formatCondition(id) + ")"))));
+    }
+
+    private List<String> formatConditions(BitSet ids) {
+        return ids.stream()
+                .filter(id -> !(table.getCondition(id) instanceof Condition.Threshold))
+                .mapToObj(id -> (table.isFilter(id) ? "FILTER " : "") + formatCondition(id))
+                .distinct()
+                .toList();
+    }
+
+    private String formatCondition(int id) {
+        return textsById.computeIfAbsent(id, unused -> {
+            Condition condition = table.getCondition(id);
+            if (condition instanceof Condition.Pattern pattern) {
+                return writer.formatPattern(pattern.triple());
+            }
+            if (condition instanceof Condition.Values values) {
+                return writer.formatValues(values.variables(), values.rows());
+            }
+            return condition instanceof Condition.Filter filter ? writer.formatExpression(filter.expression()) : "";
+        });
+    }
+}

@@ -1,0 +1,54 @@
+package io.ltq.engine.traversal.demand;
+
+import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.TripleQueue;
+
+/** Evaluates a query that steers traversal, only ever over whole documents. Confined to the query's thread. */
+final class AuxiliaryQuery {
+    private final Evaluator evaluator;
+    private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
+    private boolean hasEvaluatorWork;
+
+    AuxiliaryQuery(Evaluator evaluator) {
+        this.evaluator = evaluator;
+        hasEvaluatorWork = true;
+    }
+
+    Evaluator getEvaluator() {
+        return evaluator;
+    }
+
+    /** Queues a document that was read. */
+    void addDocument(Document document) {
+        evaluator.addDocument(document.getIndex(), document.getUrlTerm());
+        unevaluatedTriples.addDocument(document);
+        hasEvaluatorWork = true;
+    }
+
+    /** Makes the following steps compute the first {@code rowLimit} rows over the documents added so far. */
+    void requestPreview(int rowLimit) {
+        evaluator.requestPreview(rowLimit);
+        hasEvaluatorWork = true;
+    }
+
+    boolean hasWork() {
+        return hasEvaluatorWork;
+    }
+
+    /** Does about {@code stepBudget} steps, and returns at least 1. Requires {@link #hasWork}. */
+    int runSteps(int stepBudget) {
+        int stepCount = unevaluatedTriples.drainTriples(stepBudget);
+        if (unevaluatedTriples.isEmpty()) {
+            long previousCount = evaluator.getStepCount();
+            hasEvaluatorWork = evaluator.runSlice(stepBudget);
+            stepCount += 1 + (int) (evaluator.getStepCount() - previousCount);
+        }
+        return stepCount;
+    }
+
+    private void evaluateTriple(Document document, int offset) {
+        int[] triples = document.getContent();
+        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
+    }
+}

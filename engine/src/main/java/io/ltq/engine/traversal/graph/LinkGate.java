@@ -1,0 +1,104 @@
+package io.ltq.engine.traversal.graph;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which of the documents that the walk of the {@code query} rule finds enter the table under {@code demand}.
+ * A URL is <em>demanded</em> once a monotone link query has it, and <em>released</em> if it may be fetched, which top-k
+ * and a takeover also allow provisionally. Confined to the query's thread.
+ *
+ * <p>Invariant: a document that the walk has found is in the table if its URL is released, whichever came first.
+ */
+public final class LinkGate {
+    private static final int PROFILE_LINK_BYTES = 64;
+
+    private final DocumentTable documents;
+    private final BitSet demandedUrlTerms = new BitSet();
+    private final BitSet releasedUrlTerms = new BitSet();
+    private final Map<Document, List<Document>> profilesByDocument = new HashMap<>();
+    private int profileLinkCount;
+
+    public LinkGate(DocumentTable documents) {
+        this.documents = documents;
+    }
+
+    public void demandUrl(int urlTerm) {
+        demandedUrlTerms.set(urlTerm);
+        releaseUrl(urlTerm);
+    }
+
+    public void releaseUrl(int urlTerm) {
+        releasedUrlTerms.set(urlTerm);
+        Document document = documents.findDocument(urlTerm);
+        if (document != null) {
+            documents.admitDocument(document);
+        }
+    }
+
+    /** Returns whether no later document can make {@code urlTerm} speculative. */
+    public boolean isDemanded(int urlTerm) {
+        if (demandedUrlTerms.get(urlTerm)) {
+            return true;
+        }
+        Document document = documents.findDocument(urlTerm);
+        return document != null && documents.isUnconditional(document);
+    }
+
+    /** Returns whether the document of {@code urlTerm}, after redirects, is in the table and has no outcome yet. */
+    public boolean isOpen(int urlTerm) {
+        Document document = documents.findDocument(urlTerm);
+        return document != null
+                && document.isAdmitted()
+                && !document.followRedirects().isSettled();
+    }
+
+    /**
+     * Returns the indexes of the documents that are demanded or have one of {@code leadingUrlTerms}, with their redirect
+     * targets and extended profiles.
+     */
+    public BitSet findDemandedDocuments(BitSet leadingUrlTerms) {
+        BitSet indexes = new BitSet();
+        Deque<Document> stack = new ArrayDeque<>();
+        for (int index = 0; index < documents.getSize(); index++) {
+            Document root = documents.getDocument(index);
+            if (isDemanded(root.getUrlTerm()) || leadingUrlTerms.get(root.getUrlTerm())) {
+                stack.push(root);
+            }
+            while (!stack.isEmpty()) {
+                Document document = stack.pop();
+                if (!indexes.get(document.getIndex())) {
+                    indexes.set(document.getIndex());
+                    if (document.redirectTarget != null) {
+                        stack.push(document.redirectTarget);
+                    } else if (document.hasProfileLinks) {
+                        stack.addAll(profilesByDocument.getOrDefault(document, List.of()));
+                    }
+                }
+            }
+        }
+        return indexes;
+    }
+
+    public long getRetainedBytes() {
+        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE
+                + (long) PROFILE_LINK_BYTES * profileLinkCount;
+    }
+
+    boolean isReleased(Document document) {
+        return releasedUrlTerms.get(document.getUrlTerm());
+    }
+
+    /** Records that {@code document} links one of its own terms to the extended profile {@code profile}. */
+    void addProfileLink(Document document, Document profile) {
+        profilesByDocument
+                .computeIfAbsent(document, unused -> new ArrayList<>(1))
+                .add(profile);
+        profileLinkCount++;
+    }
+}
