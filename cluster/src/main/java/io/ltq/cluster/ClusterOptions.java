@@ -29,15 +29,6 @@ public final class ClusterOptions {
                             + " Default: ${DEFAULT-VALUE}.")
     private int standbyPermitCount = MembershipConfig.DEFAULT.standbyPermitCount();
 
-    /**
-     * Keeps a slow machine from bounding the rate of the cluster. Off because nodes of version 0.1.0 would compute other
-     * owners; turn it on once none is left, if machines differ in speed. See journal/shard-balancing.md.
-     */
-    @Option(
-            names = "--balance-shards",
-            description = "Moves the shards of --shards-per-origin away from nodes that stay slower than the others.")
-    private boolean balancesShards;
-
     @Option(
             names = "--peer-flush-interval-ms",
             paramLabel = "MS",
@@ -48,10 +39,6 @@ public final class ClusterOptions {
     public MembershipConfig toMembershipConfig() {
         return new MembershipConfig(
                 Duration.ofMillis(leaseMs), Duration.ofMillis(removalTimeoutMs), standbyPermitCount);
-    }
-
-    public boolean balancesShards() {
-        return balancesShards;
     }
 
     public Duration getMaxFlushInterval() {

@@ -73,13 +73,6 @@ public final class FetchOptions {
     private boolean allowedOriginsOnly;
 
     @Option(
-            names = "--shards-per-origin",
-            paramLabel = "N",
-            description =
-                    "Give the pods of each origin in --pod-pattern at most N owners, which saves packets in a large cluster whose origins are equally busy. Default: 0, no limit.")
-    private int shardsPerOrigin;
-
-    @Option(
             names = "--pod-ca-file",
             paramLabel = "FILE",
             description = "PEM file of certificates to trust toward pods, in addition to the JDK's.")
@@ -125,7 +118,6 @@ public final class FetchOptions {
                 List.copyOf(bearerOrigins),
                 List.copyOf(http2Origins),
                 allowedOriginsOnly,
-                shardsPerOrigin,
                 List.copyOf(uniformOrigins));
         try {
             return PodLocator.of(policy).getPolicy();

@@ -12,10 +12,6 @@ import java.util.List;
  * @param bearerOrigins the only origins to which a bearer token may be sent
  * @param http2Origins plain HTTP origins that speak HTTP/2 with prior knowledge
  * @param allowedOriginsOnly whether every origin outside {@code allowedOrigins} is blocked, before any DNS lookup
- * @param shardsPerOrigin if not 0, the pods of each origin that a pod pattern names have at most this many owners. A
- *     node then talks to few origins and sends far fewer packets. It is off by default because it balances nodes only
- *     if the named origins are about equally busy; turn it on for such origins from about 20 nodes. See
- *     journal/origin-affinity.md
  * @param uniformOrigins origins at which a public document is the same for every reader
  */
 public record FetchPolicy(
@@ -24,7 +20,6 @@ public record FetchPolicy(
         List<String> bearerOrigins,
         List<String> http2Origins,
         boolean allowedOriginsOnly,
-        int shardsPerOrigin,
         List<String> uniformOrigins) {
     /** A policy that an earlier release stored has no {@code uniformOrigins}. */
     public FetchPolicy {
@@ -37,28 +32,11 @@ public record FetchPolicy(
             List<String> allowedOrigins,
             List<String> bearerOrigins,
             List<String> http2Origins,
-            boolean allowedOriginsOnly,
-            int shardsPerOrigin) {
-        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, shardsPerOrigin, List.of());
-    }
-
-    /** Creates a policy under which all nodes share every origin's pods. */
-    public FetchPolicy(
-            List<String> podPatterns,
-            List<String> allowedOrigins,
-            List<String> bearerOrigins,
-            List<String> http2Origins,
             boolean allowedOriginsOnly) {
-        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, 0);
+        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, List.of());
     }
 
     public FetchPolicy withUniformOrigins(List<String> origins) {
-        return new FetchPolicy(
-                podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, shardsPerOrigin, origins);
-    }
-
-    /** Returns whether every URL has the same pod and shard under {@code other}. */
-    public boolean hasSameShards(FetchPolicy other) {
-        return podPatterns.equals(other.podPatterns) && shardsPerOrigin == other.shardsPerOrigin;
+        return new FetchPolicy(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, origins);
     }
 }

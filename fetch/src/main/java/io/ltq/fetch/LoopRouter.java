@@ -4,9 +4,6 @@ import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -18,8 +15,6 @@ final class LoopRouter {
 
     private final List<FetchLoop> loops = new ArrayList<>();
     private final Supplier<FetchPolicy> policySupplier;
-    private final Map<Integer, Integer> loopIndexByOriginShard = new ConcurrentHashMap<>();
-    private final AtomicInteger assignedShardCount = new AtomicInteger();
     private volatile PodLocator locator;
     private volatile FetchPolicy suppliedPolicy;
 
@@ -59,17 +54,11 @@ final class LoopRouter {
     }
 
     boolean isRoutedByOrigin(Waiter waiter) {
-        return waiter.getLocator().getOriginShardCount() == 0
-                && waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size()
+        return waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size()
                 && waiter.getLocation().originIndex() >= 0;
     }
 
     int getHashIndex(Waiter waiter) {
-        int shard = waiter.getLocation().shard();
-        // A node owns too few origin shards for a hash to spread them evenly, so they are assigned round-robin.
-        return shard < waiter.getLocator().getOriginShardCount()
-                ? loopIndexByOriginShard.computeIfAbsent(
-                        shard, unused -> assignedShardCount.getAndIncrement() % loops.size())
-                : shard % loops.size();
+        return waiter.getLocation().shard() % loops.size();
     }
 }

@@ -128,9 +128,7 @@ final class Node implements AutoCloseable {
                 engine,
                 fetcher,
                 podFetcher));
-        if (options.cluster.balancesShards()) {
-            admission.addUtilizationListener(config.self(), membership::reportUtilizations);
-        }
+        admission.addUtilizationListener(config.self(), membership::reportUtilizations);
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,

@@ -136,7 +136,7 @@ final class NodeMetrics implements AutoCloseable {
                 "ltq.members",
                 "Members in this node's view",
                 () -> membership.getMembers().size());
-        addGauge("ltq.shard.weight", "This node's weight for origin shards, in percent", membership::getWeight);
+        addGauge("ltq.owned.shards", "The shards that this node owns, of 65,536", membership::countOwnShards);
         addGauge(
                 "ltq.policy.version",
                 "Version of the fetch policy",

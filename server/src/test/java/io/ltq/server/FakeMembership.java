@@ -27,6 +27,9 @@ final class FakeMembership implements Membership {
     }
 
     @Override
+    public void countRequest(int shard) {}
+
+    @Override
     public boolean hasLease() {
         return leaseHeld;
     }

@@ -21,6 +21,9 @@ public interface Membership extends SendAuthority {
     @Nullable
     Member getOwner(int shard);
 
+    /** Counts a request of this node's queries for {@code shard}, so that owners can be balanced. */
+    void countRequest(int shard);
+
     /** Returns the policy under which URLs map to shards. No node has permits while nodes may map a URL differently. */
     FetchPolicy getPolicy();
 

@@ -2,6 +2,8 @@ package io.ltq.cluster.membership;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ViewPlanner.Proposal;
+import io.ltq.cluster.membership.balance.ShardDemand;
+import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.MemberState;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * view and proposes changes to it. Every step is derived from the current view, so a failed or lost operation needs no
  * handling: the next tick plans it again.
  *
- * <p>Confined to the membership thread, except for {@link #getAuthority} and {@link #getStatistics}.
+ * <p>Confined to the membership thread, except for {@link #getAuthority}, {@link #getDemand} and {@link #getStatistics}.
  */
 final class MembershipProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipProtocol.class);
@@ -44,7 +46,7 @@ final class MembershipProtocol {
     private final LeaseAuthority authority;
     private final PartitionResolver partitions;
     private final RejoinBackoff rejoinBackoff;
-    private final WeightPlanner weights = new WeightPlanner();
+    private final ShardPlanner shardPlanner = new ShardPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -78,6 +80,10 @@ final class MembershipProtocol {
         return authority;
     }
 
+    ShardDemand getDemand() {
+        return shardPlanner.getDemand();
+    }
+
     MembershipStatistics getStatistics() {
         return new MembershipStatistics(
                 getView().version(), authority.getExpiryCount(), removedMemberCount.get(), rejoinCount.get());
@@ -109,7 +115,7 @@ final class MembershipProtocol {
     }
 
     void reportUtilizations(Map<Member, Float> utilizations) {
-        weights.recordUtilizations(getView(), utilizations);
+        shardPlanner.recordUtilizations(getView(), utilizations);
     }
 
     /** Must be called once per renewal interval. */
@@ -219,9 +225,7 @@ final class MembershipProtocol {
         if (self == null) {
             return planJoin();
         }
-        ClusterView view = policyUpdates
-                .applyRequest(createPlanner().planMaintenance(weights))
-                .withMaxInTransitCount(self.id(), joinPlanner.config().getMaxInTransitCount());
+        ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance(shardPlanner));
         return switch (phase) {
             case STARTING, RUNNING -> view;
             case DRAINING -> view.withDrainingMember(self.id());

@@ -1,6 +1,7 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.membership.FailureDetector.Silence;
+import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
@@ -66,8 +67,8 @@ record ViewPlanner(
         return partitionRemoval != null ? partitionRemoval : planLateMemberRemoval();
     }
 
-    /** Returns the view with finished handovers completed, obsolete history dropped and new weights applied. */
-    ClusterView planMaintenance(WeightPlanner weights) {
+    /** Returns the view with finished handovers completed, obsolete history dropped and a new shard table applied. */
+    ClusterView planMaintenance(ShardPlanner shardPlanner) {
         if (!isOldestMember()) {
             return table.getView();
         }
@@ -76,7 +77,7 @@ record ViewPlanner(
             return view;
         }
         ClusterView completed = view.withCompletedHandovers();
-        return completed.equals(view) ? weights.planWeights(view) : completed;
+        return completed.equals(view) ? shardPlanner.planShards(view) : completed;
     }
 
     private Proposal planSilentMemberRemoval() {

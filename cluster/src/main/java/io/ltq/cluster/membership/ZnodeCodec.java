@@ -12,7 +12,8 @@ import java.util.zip.GZIPOutputStream;
 
 /** The stored formats: JSON for a heartbeat; a version byte and compressed JSON for the view, whose layouts repeat. */
 final class ZnodeCodec {
-    private static final int VIEW_FORMAT_VERSION = 1;
+    /** Format 2 adds the shard tables. A release that would ignore them must not read it. */
+    private static final int VIEW_FORMAT_VERSION = 2;
 
     private ZnodeCodec() {}
 
@@ -30,8 +31,8 @@ final class ZnodeCodec {
     static ClusterView decodeView(byte[] data) throws IOException {
         ByteArrayInputStream input = new ByteArrayInputStream(data);
         int formatVersion = input.read();
-        if (formatVersion != VIEW_FORMAT_VERSION) {
-            throw new IOException("the cluster view has format " + formatVersion + ", but this release reads format "
+        if (formatVersion < 1 || formatVersion > VIEW_FORMAT_VERSION) {
+            throw new IOException("the cluster view has format " + formatVersion + ", but this release reads up to "
                     + VIEW_FORMAT_VERSION);
         }
         return Json.MAPPER.readValue(new GZIPInputStream(input), ClusterView.class);

@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,15 +96,21 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
-    /** Reports the members' CPU utilizations. If the oldest member does so once per second, slow ones give up origin shards. */
+    /** Reports the members' CPU utilizations. The oldest member balances the shards by them; expected once per second. */
     public void reportUtilizations(Map<Member, Float> utilizations) {
         thread.execute(() -> protocol.reportUtilizations(utilizations));
     }
 
-    /** Returns this node's weight for origin shards in percent, or 0 if it is not a member. */
-    public int getWeight() {
-        Registration self = authority.getTable().getSelf();
-        return self == null ? 0 : self.weight();
+    @Override
+    public void countRequest(int shard) {
+        protocol.getDemand().countRequest(shard);
+    }
+
+    /** Returns the number of shards that this node owns. */
+    public long countOwnShards() {
+        return IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> getSelf().equals(getOwner(shard)))
+                .count();
     }
 
     public VersionedPolicy getVersionedPolicy() {

@@ -90,7 +90,9 @@ final class RequestRouter {
                 context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
                 session.deliverResult(request.requestId, cached);
             } else {
-                Member owner = membership.getOwner(state.locator().getShard(request.url));
+                int shard = state.locator().getShard(request.url);
+                membership.countRequest(shard);
+                Member owner = membership.getOwner(shard);
                 requestsByOwner
                         .computeIfAbsent(owner, unused -> new ArrayList<>())
                         .add(request);

@@ -4,9 +4,9 @@ import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -31,14 +31,6 @@ class RandomFaultTest {
         LongStream.range(40, Long.getLong("ltq.seedCount", 600)).parallel().forEach(RandomFaultTest::runFaults);
     }
 
-    @Test
-    void keepsPodLimitAndRecoversWithOriginShards() {
-        LongStream.range(0, 40)
-                .forEach(seed -> runFaults(
-                        seed,
-                        (cluster, index) -> injectFault(cluster, index, RandomFaultTest::createOriginShardPolicy)));
-    }
-
     /** Each fault hits a node whose packets have just begun to be delayed. */
     @Test
     void keepsPodLimitAndRecoversWithDelayedPackets() {
@@ -58,8 +50,8 @@ class RandomFaultTest {
 
     /** Before each fault, a whole round of samples shows random nodes as slow. */
     @Test
-    void keepsPodLimitAndRecoversWithChangingWeights() {
-        LongStream.range(0, Long.getLong("ltq.seedCount", 20))
+    void keepsPodLimitAndRecoversWithChangingShardTables() {
+        LongStream.range(0, Long.getLong("ltq.seedCount", 60))
                 .parallel()
                 .forEach(seed -> runFaults(seed, (cluster, index) -> {
                     Simulation simulation = cluster.getSimulation();
@@ -68,20 +60,19 @@ class RandomFaultTest {
                                     SimulatedNode::getMember,
                                     node -> simulation.getRandom().nextFloat(0.5f, 1)));
                     for (SimulatedNode node : cluster.listRunningNodes()) {
-                        node.runTask(() -> Collections.nCopies(WeightPlanner.SAMPLES_PER_ROUND, utilizations)
-                                .forEach(node.getProtocol()::reportUtilizations));
+                        node.runTask(() -> {
+                            for (int count = 0; count <= ShardPlanner.SAMPLES_PER_ROUND; count++) {
+                                ShardBalancingTest.reportSample(node, utilizations);
+                            }
+                        });
                     }
                     simulation.runFor(simulation.drawDuration(10_000));
-                    injectFault(cluster, index, RandomFaultTest::createOriginShardPolicy);
+                    injectFault(cluster, index, RandomFaultTest::createPatternPolicy);
                 }));
     }
 
     private static FetchPolicy createPatternPolicy(int number) {
         return SimulatedCluster.createPolicy("p" + number);
-    }
-
-    private static FetchPolicy createOriginShardPolicy(int number) {
-        return SimulatedCluster.createOriginShardPolicy(number % 20);
     }
 
     private static void runFaults(long seed) {

@@ -1,5 +1,6 @@
 package io.ltq.cluster.membership;
 
+import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,29 +10,22 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ShardBalancingTest {
-    private static final int SHARD_COUNT = 40;
     private static final int SLOW_INDEX = 2;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
 
-    @BeforeEach
-    void enableOriginShards() {
-        cluster.getNode(0).getProtocol().updatePolicy(1, SimulatedCluster.createOriginShardPolicy(SHARD_COUNT));
-        cluster.getSimulation().runFor(ofSeconds(1));
-        cluster.runUntilSettled();
-    }
-
     @Test
     void slowMemberGivesUpShardsUntilItKeepsUpAndRegainsThemLater() {
-        reportUtilizations(300, index -> index == SLOW_INDEX ? 55 + 5 * countShards(index) : 82 - index);
-        assertThat(IntStream.range(0, 5).map(this::countShards)).containsExactly(8, 8, 6, 9, 9);
+        reportUtilizations(150, index -> index == SLOW_INDEX ? 50 + 3 * getSharePercent(index) : 78 - index);
+        assertThat(getSharePercent(SLOW_INDEX)).isBetween(8, 11);
+        assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent)).allMatch(percent -> percent <= 26);
 
-        reportUtilizations(150, index -> 50);
-        assertThat(IntStream.range(0, 5).map(this::countShards)).containsOnly(8);
+        reportUtilizations(150, index -> 40);
+        assertThat(IntStream.range(0, 5).map(this::getSharePercent))
+                .allMatch(percent -> percent >= 17 && percent <= 23);
     }
 
     @Test
@@ -39,7 +33,7 @@ class ShardBalancingTest {
         int viewVersion = cluster.getCoordinator().getView().version();
 
         reportUtilizations(90, index -> 95 + index);
-        reportUtilizations(90, index -> index == SLOW_INDEX ? 75 : 40);
+        reportUtilizations(90, index -> index == SLOW_INDEX ? 65 : 40);
         for (int round = 0; round < 5; round++) {
             reportUtilizations(4, index -> index == SLOW_INDEX ? 100 : 80);
             reportUtilizations(16, index -> 80);
@@ -48,11 +42,21 @@ class ShardBalancingTest {
         assertThat(cluster.getCoordinator().getView().version()).isEqualTo(viewVersion);
     }
 
-    private int countShards(int index) {
+    private int getSharePercent(int index) {
         PermitTable table = cluster.getNode(0).getProtocol().getAuthority().getTable();
-        return (int) IntStream.range(0, SHARD_COUNT)
-                .filter(shard -> table.getOwner(shard).peerPort() == index)
-                .count();
+        return (int) (IntStream.range(0, SHARD_COUNT)
+                        .filter(shard -> table.getOwner(shard).peerPort() == index)
+                        .count()
+                * 100
+                / SHARD_COUNT);
+    }
+
+    /** Reports a second in which the node requested a quarter of the shards once. */
+    static void reportSample(SimulatedNode node, Map<Member, Float> utilizations) {
+        for (int shard = 0; shard < SHARD_COUNT; shard += 4) {
+            node.getProtocol().getDemand().countRequest(shard);
+        }
+        node.getProtocol().reportUtilizations(utilizations);
     }
 
     /** Also asserts that no pod is below half its rate in two consecutive seconds. */
@@ -62,7 +66,7 @@ class ShardBalancingTest {
                     .map(SimulatedNode::getMember)
                     .collect(Collectors.toMap(
                             member -> member, member -> percentByIndex.applyAsInt(member.peerPort()) / 100f));
-            cluster.listRunningNodes().forEach(node -> node.getProtocol().reportUtilizations(utilizations));
+            cluster.listRunningNodes().forEach(node -> reportSample(node, utilizations));
             int previousPermitCount = cluster.getMinPermitCount();
             cluster.getSimulation().runFor(ofSeconds(1));
             assertThat(Math.max(previousPermitCount, cluster.getMinPermitCount()))

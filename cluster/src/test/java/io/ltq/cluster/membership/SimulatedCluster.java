@@ -47,10 +47,6 @@ final class SimulatedCluster {
                 List.of("http://127.0.0.1:1/" + pathSegment + "/*/"), List.of(), List.of(), List.of(), true);
     }
 
-    static FetchPolicy createOriginShardPolicy(int shardCount) {
-        return new FetchPolicy(POLICY.podPatterns(), List.of(), List.of(), List.of(), true, shardCount);
-    }
-
     Simulation getSimulation() {
         return simulation;
     }

@@ -49,8 +49,8 @@ final class SimulatedSender {
     }
 
     static int getShard(int pod, FetchPolicy policy) {
-        int shardCount = policy.shardsPerOrigin() == 0 ? SendAuthority.SHARD_COUNT : policy.shardsPerOrigin();
-        return Math.floorMod(pod + policy.podPatterns().hashCode() * POD_COUNT, shardCount);
+        int stride = SendAuthority.SHARD_COUNT / POD_COUNT;
+        return Math.floorMod(pod * stride + policy.podPatterns().hashCode() * POD_COUNT, SendAuthority.SHARD_COUNT);
     }
 
     void setPacketDelay(Duration delay) {

@@ -104,6 +104,9 @@ final class PeerTestCluster implements AutoCloseable {
         }
 
         @Override
+        public void countRequest(int shard) {}
+
+        @Override
         public boolean hasLease() {
             return hasLease;
         }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
-    /** Bounds the work of balancing the shards, which every node repeats when the members change. */
-    private static final int MAX_ORIGIN_SHARD_COUNT = 4096;
+    /** The lower half of the shards is divided among the named origins, and all other pods share the upper half. */
+    private static final int HALF_SHARD_COUNT = SendAuthority.SHARD_COUNT / 2;
 
     private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
 
@@ -70,12 +70,6 @@ public final class PodLocator {
                 namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), createRules(origin, true), shared));
             }
         }
-        long originShardCount = (long) policy.shardsPerOrigin() * namedOrigins.size();
-        if (policy.shardsPerOrigin() < 0 || originShardCount > MAX_ORIGIN_SHARD_COUNT) {
-            throw new IllegalArgumentException("Invalid --shards-per-origin " + policy.shardsPerOrigin()
-                    + ": its product with the " + namedOrigins.size() + " origins in --pod-pattern must be in [0, "
-                    + MAX_ORIGIN_SHARD_COUNT + "]");
-        }
     }
 
     /**
@@ -94,11 +88,6 @@ public final class PodLocator {
     /** Returns the number of origins that pod patterns name without a wildcard. */
     public int getNamedOriginCount() {
         return namedOrigins.size();
-    }
-
-    /** Returns how many shards, from shard 0 on, each hold an equal part of one named origin's pods. */
-    public int getOriginShardCount() {
-        return policy.shardsPerOrigin() * namedOrigins.size();
     }
 
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
@@ -142,11 +131,12 @@ public final class PodLocator {
         return new PodLocation(origin, computeShard(origin, -1), rules, false, originIndex);
     }
 
-    /** All versions that run in one cluster must compute the same value. */
+    /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */
     private int computeShard(String podKey, int originIndex) {
-        int hash = HashCommon.murmurHash3(podKey.hashCode()) & (SendAuthority.SHARD_COUNT - 1);
-        int shardCount = policy.shardsPerOrigin();
-        return originIndex < 0 || shardCount == 0 ? hash : originIndex * shardCount + hash % shardCount;
+        int hash = HashCommon.murmurHash3(podKey.hashCode()) & (HALF_SHARD_COUNT - 1);
+        return originIndex < 0
+                ? HALF_SHARD_COUNT + hash
+                : (int) (((long) originIndex * HALF_SHARD_COUNT + hash) / namedOrigins.size());
     }
 
     /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */

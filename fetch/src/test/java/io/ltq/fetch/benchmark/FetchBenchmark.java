@@ -74,7 +74,6 @@ public final class FetchBenchmark {
                 origins,
                 arguments[0].equals("h2") ? origins : List.of(),
                 true,
-                1,
                 origins);
         FetchConfig defaults = FetchConfig.DEFAULT;
         FetchConfig config = new FetchConfig(

@@ -37,6 +37,10 @@ public final class OperatorEndpoints {
     /** A {@link VersionedPolicy} whose missing fields can be told from defaults. */
     record PolicyUpdate(@Nullable Integer version, @Nullable FetchPolicy policy) {}
 
+    /** The other fields may be omitted, because their absence is safe. */
+    private static final List<String> REQUIRED_POLICY_FIELDS =
+            List.of("podPatterns", "allowedOrigins", "bearerOrigins", "http2Origins", "allowedOriginsOnly");
+
     private final Authenticator authenticator;
     private final ZooKeeperMembership membership;
     private final BookKeeperLogStore logStore;
@@ -114,13 +118,10 @@ public final class OperatorEndpoints {
         PolicyUpdate update = call.decodeJson(PolicyUpdate.class);
         Integer version = update.version();
         FetchPolicy policy = update.policy();
-        // uniformOrigins is optional, because its absence is safe.
-        long fieldCount = call.decodeJson(JsonNode.class)
-                .path("policy")
-                .propertyStream()
-                .filter(field -> !field.getValue().isNull() && !field.getKey().equals("uniformOrigins"))
-                .count();
-        if (version == null || policy == null || fieldCount != FetchPolicy.class.getRecordComponents().length - 1) {
+        JsonNode fields = call.decodeJson(JsonNode.class).path("policy");
+        if (version == null
+                || policy == null
+                || !REQUIRED_POLICY_FIELDS.stream().allMatch(fields::hasNonNull)) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
         }

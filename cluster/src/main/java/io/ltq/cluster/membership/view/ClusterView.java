@@ -3,7 +3,6 @@ package io.ltq.cluster.membership.view;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.RetiredLayout.Sender;
 import io.ltq.fetch.FetchPolicy;
-import io.ltq.fetch.pod.PodLocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +39,7 @@ public record ClusterView(
     }
 
     public static ClusterView createEmpty(String clusterId, FetchPolicy policy) {
-        return new ClusterView(
-                clusterId,
-                0,
-                new VersionedPolicy(1, policy),
-                List.of(),
-                new Layout(0, List.of(), 0, countOriginShards(policy)),
-                List.of());
+        return new ClusterView(clusterId, 0, new VersionedPolicy(1, policy), List.of(), Layout.EMPTY, List.of());
     }
 
     public List<Registration> listRegistrations() {
@@ -138,23 +131,15 @@ public record ClusterView(
     }
 
     public ClusterView withCompletedHandovers() {
-        return withEachRegistration(Registration::withCompletedHandover);
-    }
-
-    /** Starts a handover to the weights by registration id. */
-    public ClusterView withFutureWeights(Map<Integer, Integer> weights) {
-        return withEachRegistration(
-                member -> member.withFutureWeight(weights.getOrDefault(member.id(), member.futureWeight())));
-    }
-
-    /** Restores a count that a node of version 0.1.0 dropped from the view. It moves no permit, so the layout is kept. */
-    public ClusterView withMaxInTransitCount(int id, int count) {
-        List<Registration> registrations = listRegistrations().stream()
-                .map(member -> member.id() == id ? member.withMaxInTransitCount(count) : member)
+        List<Registration> completed = listRegistrations().stream()
+                .map(member -> member.withState(member.state().getStateAfterHandover()))
                 .toList();
-        Layout restored =
-                new Layout(layout.version(), registrations, layout.podPatternsVersion(), layout.originShardCount());
-        return new ClusterView(clusterId, version, policy, replacedPolicies, restored, retiredLayouts);
+        return withLayout(layout.withRegistrations(completed).withShards(layout.futureShards(), layout.futureShards()));
+    }
+
+    /** Starts a handover to {@code shards}. */
+    public ClusterView withFutureShards(ShardTable shards) {
+        return withLayout(layout.withShards(layout.shards(), shards));
     }
 
     /** Sets the policy at an operator's request. */
@@ -197,9 +182,9 @@ public record ClusterView(
         VersionedPolicy versioned = new VersionedPolicy(policy.version() + 1, newPolicy);
         ClusterView updated =
                 new ClusterView(clusterId, version, versioned, newReplacedPolicies, layout, retiredLayouts);
-        return newPolicy.hasSameShards(policy.policy())
+        return newPolicy.podPatterns().equals(policy.policy().podPatterns())
                 ? updated
-                : updated.withLayout(listRegistrations(), layout.podPatternsVersion() + 1);
+                : updated.withLayout(layout.withNextPodPatterns());
     }
 
     private ClusterView withEachRegistration(UnaryOperator<Registration> update) {
@@ -207,20 +192,15 @@ public record ClusterView(
     }
 
     private ClusterView withRegistrations(List<Registration> registrations) {
-        return registrations.equals(listRegistrations())
-                ? this
-                : withLayout(registrations, layout.podPatternsVersion());
+        return withLayout(layout.withRegistrations(registrations));
     }
 
-    private ClusterView withLayout(List<Registration> registrations, int podPatternsVersion) {
+    private ClusterView withLayout(Layout changed) {
+        if (changed.equals(layout)) {
+            return this;
+        }
         List<RetiredLayout> retired = new ArrayList<>(retiredLayouts);
         retired.add(RetiredLayout.of(layout));
-        Layout next =
-                new Layout(layout.version() + 1, registrations, podPatternsVersion, countOriginShards(policy.policy()));
-        return new ClusterView(clusterId, version, policy, replacedPolicies, next, retired);
-    }
-
-    private static int countOriginShards(FetchPolicy policy) {
-        return policy.shardsPerOrigin() == 0 ? 0 : PodLocator.of(policy).getOriginShardCount();
+        return new ClusterView(clusterId, version, policy, replacedPolicies, changed.withNextVersion(), retired);
     }
 }

@@ -1,5 +1,7 @@
 package io.ltq.cluster.membership.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 
 /**
@@ -7,6 +9,36 @@ import java.util.List;
  *
  * @param registrations in the order of joining
  * @param podPatternsVersion changes whenever URLs may map to other pods and shards
- * @param originShardCount how many shards, from shard 0 on, are large enough that members need equal numbers of them
+ * @param futureShards replaces {@code shards} after the present handover
  */
-public record Layout(int version, List<Registration> registrations, int podPatternsVersion, int originShardCount) {}
+public record Layout(
+        int version,
+        List<Registration> registrations,
+        int podPatternsVersion,
+        ShardTable shards,
+        ShardTable futureShards) {
+    static final Layout EMPTY = new Layout(0, List.of(), 0, ShardTable.EMPTY, ShardTable.EMPTY);
+
+    /** A view of format 1 has no shard tables. */
+    public Layout {
+        shards = requireNonNullElse(shards, ShardTable.EMPTY);
+        futureShards = requireNonNullElse(futureShards, ShardTable.EMPTY);
+    }
+
+    Layout withRegistrations(List<Registration> newRegistrations) {
+        return new Layout(version, newRegistrations, podPatternsVersion, shards, futureShards);
+    }
+
+    Layout withShards(ShardTable newShards, ShardTable newFutureShards) {
+        return new Layout(version, registrations, podPatternsVersion, newShards, newFutureShards);
+    }
+
+    /** The shards of the new patterns hold other pods, so the measured tables no longer apply. */
+    Layout withNextPodPatterns() {
+        return new Layout(version, registrations, podPatternsVersion + 1, ShardTable.EMPTY, ShardTable.EMPTY);
+    }
+
+    Layout withNextVersion() {
+        return new Layout(version + 1, registrations, podPatternsVersion, shards, futureShards);
+    }
+}

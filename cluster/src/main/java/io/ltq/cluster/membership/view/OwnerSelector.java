@@ -1,77 +1,51 @@
 package io.ltq.cluster.membership.view;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.ToIntFunction;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects each shard's owner among candidates by rendezvous hashing of node ids, so that a restarted node gets its
- * shards back. Origin shards are too few for hashing alone to balance them, so each goes to its best candidate that is
- * below its weighted share. This is part of the cluster protocol: all nodes must compute the same. Immutable.
+ * Selects each shard's owner among candidates: the one that a {@link ShardTable} names, else by rendezvous hashing of node
+ * ids. A lost node's shards thus spread over all others, no other shard moves, and a restarted node gets its shards back.
+ * This is part of the cluster protocol: all nodes must compute the same. Immutable.
  */
 final class OwnerSelector {
-    private static final int NO_CANDIDATE = -1;
-
     private final List<Registration> candidates;
+    private final ShardTable table;
+    private final Map<String, Registration> candidatesByNodeId = new HashMap<>();
     private final long[] nodeIdHashes;
-    private final int[] ownerIndexByOriginShard;
 
-    OwnerSelector(List<Registration> candidates, ToIntFunction<Registration> weightFunction, int originShardCount) {
+    OwnerSelector(List<Registration> candidates, ShardTable table) {
         this.candidates = candidates;
+        this.table = table;
+        candidates.forEach(
+                candidate -> candidatesByNodeId.put(candidate.member().nodeId(), candidate));
         nodeIdHashes = candidates.stream()
                 .mapToLong(candidate -> hashNodeId(candidate.member().nodeId()))
                 .toArray();
-        ownerIndexByOriginShard = new int[candidates.isEmpty() ? 0 : originShardCount];
-        int[] capacities = computeCapacities(
-                candidates.stream().mapToInt(weightFunction).toArray(), ownerIndexByOriginShard.length);
-        int[] ownedCounts = new int[candidates.size()];
-        for (int shard = 0; shard < ownerIndexByOriginShard.length; shard++) {
-            int ownerIndex = findHighestScore(shard, index -> ownedCounts[index] < capacities[index]);
-            ownerIndexByOriginShard[shard] = ownerIndex;
-            ownedCounts[ownerIndex]++;
-        }
     }
 
     /** Returns null if there is no candidate. */
     @Nullable
     Registration findOwner(int shard) {
-        return getCandidate(
-                shard < ownerIndexByOriginShard.length
-                        ? ownerIndexByOriginShard[shard]
-                        : findHighestScore(shard, index -> true));
+        Registration assigned = candidatesByNodeId.get(table.findNodeId(shard));
+        return assigned != null ? assigned : findHighestScore(shard);
     }
 
-    /** Scales an equal share, rounded up, by each weight, so that one weight does not change the other capacities. */
-    private static int[] computeCapacities(int[] weights, int shardCount) {
-        double equalShare = Math.ceil((double) shardCount / weights.length);
-        int[] capacities = Arrays.stream(weights)
-                .map(weight -> (int) Math.round(equalShare * weight / Registration.FULL_WEIGHT))
-                .toArray();
-        for (int deficit = shardCount - Arrays.stream(capacities).sum(); deficit > 0; deficit--) {
-            capacities[deficit % capacities.length]++;
-        }
-        return capacities;
-    }
-
-    private @Nullable Registration getCandidate(int index) {
-        return index == NO_CANDIDATE ? null : candidates.get(index);
-    }
-
-    private int findHighestScore(int shard, IntPredicate isEligible) {
+    private @Nullable Registration findHighestScore(int shard) {
         long shardHash = HashCommon.murmurHash3((long) shard);
-        int bestIndex = NO_CANDIDATE;
+        Registration best = null;
         long bestScore = Long.MIN_VALUE;
         for (int index = 0; index < nodeIdHashes.length; index++) {
             long score = HashCommon.murmurHash3(nodeIdHashes[index] ^ shardHash);
-            if (score >= bestScore && isEligible.test(index)) {
-                bestIndex = index;
+            if (score >= bestScore) {
+                best = candidates.get(index);
                 bestScore = score;
             }
         }
-        return bestIndex;
+        return best;
     }
 
     private static long hashNodeId(String nodeId) {

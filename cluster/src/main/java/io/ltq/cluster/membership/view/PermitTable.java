@@ -43,9 +43,8 @@ public final class PermitTable {
         this.self = view.findRegistration(self);
         this.selfIndex = this.self == null ? -1 : view.listRegistrations().indexOf(this.self);
         this.exclusive = view.retiredLayouts().isEmpty()
-                && view.listRegistrations().stream()
-                        .allMatch(member ->
-                                member.state() == MemberState.ACTIVE && member.weight() == member.futureWeight());
+                && view.layout().shards().equals(view.layout().futureShards())
+                && view.listRegistrations().stream().allMatch(member -> member.state() == MemberState.ACTIVE);
         this.releaseTimes =
                 new ReleaseTimes(view, previous == null ? null : previous.releaseTimes, leaseNanos, nowNanos);
         this.allocators = Stream.concat(

@@ -8,28 +8,11 @@ import io.ltq.fetch.SendAuthority;
  *
  * @param id unique in the cluster; a process that rejoins gets a new one
  * @param maxInTransitCount the member's {@link SendAuthority#getMaxInTransitCount}
- * @param weight the member's relative share of the origin shards
- * @param futureWeight its weight after the present handover
  */
-public record Registration(
-        int id,
-        Member member,
-        MemberState state,
-        long leaseNanos,
-        int maxInTransitCount,
-        int weight,
-        int futureWeight) {
-    public static final int FULL_WEIGHT = 100;
-
+public record Registration(int id, Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
     public Registration {
-        // A view stored by version 0.1.0 lacks these values.
+        // A view stored by version 0.1.0 lacks this value.
         maxInTransitCount = maxInTransitCount == 0 ? SendAuthority.POD_PERMIT_COUNT : maxInTransitCount;
-        weight = weight == 0 ? FULL_WEIGHT : weight;
-        futureWeight = futureWeight == 0 ? FULL_WEIGHT : futureWeight;
-    }
-
-    Registration(int id, Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
-        this(id, member, state, leaseNanos, maxInTransitCount, FULL_WEIGHT, FULL_WEIGHT);
     }
 
     /** Returns whether {@code other} listens on this member's peer port, which two running processes cannot do. */
@@ -38,19 +21,6 @@ public record Registration(
     }
 
     Registration withState(MemberState newState) {
-        return new Registration(id, member, newState, leaseNanos, maxInTransitCount, weight, futureWeight);
-    }
-
-    Registration withMaxInTransitCount(int count) {
-        return new Registration(id, member, state, leaseNanos, count, weight, futureWeight);
-    }
-
-    Registration withFutureWeight(int newWeight) {
-        return new Registration(id, member, state, leaseNanos, maxInTransitCount, weight, newWeight);
-    }
-
-    Registration withCompletedHandover() {
-        return new Registration(
-                id, member, state.getStateAfterHandover(), leaseNanos, maxInTransitCount, futureWeight, futureWeight);
+        return new Registration(id, member, newState, leaseNanos, maxInTransitCount);
     }
 }

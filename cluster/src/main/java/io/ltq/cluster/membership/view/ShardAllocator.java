@@ -29,8 +29,8 @@ final class ShardAllocator {
         this.layout = layout;
         List<Registration> future = selectOwners(MemberState.JOINING, layout.registrations());
         List<Registration> present = selectOwners(MemberState.LEAVING, future);
-        futureOwners = new OwnerSelector(future, Registration::futureWeight, layout.originShardCount());
-        presentOwners = new OwnerSelector(present, Registration::weight, layout.originShardCount());
+        futureOwners = new OwnerSelector(future, layout.futureShards());
+        presentOwners = new OwnerSelector(present, layout.shards());
     }
 
     Layout getLayout() {

@@ -1,0 +1,5 @@
+/** Decides from measured requests and CPU utilizations which node owns which shards. */
+@NullMarked
+package io.ltq.cluster.membership.balance;
+
+import org.jspecify.annotations.NullMarked;
