@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.PodHttpClient;
@@ -54,7 +54,7 @@ final class FetchLoop implements SchedulerHost {
             FetchConfig config,
             LoopRouter router,
             SendAuthority authority,
-            ResponseCache cache,
+            CacheBudget cacheBudget,
             TimeSource timeSource) {}
 
     FetchLoop(EventLoop eventLoop, Connector connector, SharedParts shared) {
@@ -67,7 +67,7 @@ final class FetchLoop implements SchedulerHost {
         scheduler = new PodScheduler(
                 this,
                 shared.authority(),
-                shared.cache(),
+                shared.cacheBudget(),
                 clock,
                 counters,
                 shared.config().hedgeDelay());

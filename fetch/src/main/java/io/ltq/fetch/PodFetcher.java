@@ -5,7 +5,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.ClientResources;
@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final TimeSource timeSource;
     private final LoopRouter router;
     private final ClientResources resources;
-    private final ResponseCache cache;
+    private final CacheBudget cacheBudget;
     private final CredentialRegistry credentials;
 
     /**
@@ -62,8 +63,9 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         this.timeSource = timeSource;
         router = new LoopRouter(policySupplier);
         resources = new ClientResources(config);
-        cache = new ResponseCache(config.cacheBytes(), timeSource);
-        FetchLoop.SharedParts shared = new FetchLoop.SharedParts(config, router, authority, cache, timeSource);
+        cacheBudget = new CacheBudget(config.cacheBytes(), (int)
+                StreamSupport.stream(eventLoops.spliterator(), false).count());
+        FetchLoop.SharedParts shared = new FetchLoop.SharedParts(config, router, authority, cacheBudget, timeSource);
         List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
@@ -136,7 +138,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     }
 
     public long getCacheBytes() {
-        return cache.getSizeBytes();
+        return cacheBudget.getUsedBytes();
     }
 
     /** Returns the pods whose demand reached their limit in the previous second, or that have a lasting queue. */

@@ -38,6 +38,11 @@ public interface SendAuthority {
         return POD_PERMIT_COUNT;
     }
 
+    /** Returns the requests per second for each pod of {@code origin}, by which the other counts are scaled. */
+    default int getRequestRate(String origin) {
+        return POD_PERMIT_COUNT;
+    }
+
     /** Returns whether requests for {@code shard} belong to another process, so that waiting here is pointless. */
     default boolean isOwnedElsewhere(int shard) {
         return false;

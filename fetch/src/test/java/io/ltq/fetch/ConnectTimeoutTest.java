@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
-import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
@@ -29,7 +28,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A connection attempt that hangs fails each request after that request's own fetch timeout. */
 class ConnectTimeoutTest extends LoopbackFixture {
-    private static final Missed TIMEOUT = new Missed(Reason.TIMEOUT, 0);
 
     enum Step {
         TCP_HANDSHAKE,
@@ -54,9 +52,9 @@ class ConnectTimeoutTest extends LoopbackFixture {
         CompletableFuture<FetchResult> longResult = startFetch(url, GENEROUS_TIMEOUT_MS);
         long startNanos = System.nanoTime();
 
-        assertThat(startFetch(url, 300).join()).isEqualTo(TIMEOUT);
+        assertMissed(startFetch(url, 300).join(), Reason.TIMEOUT, "No connection", "=300");
         assertThat(NANOSECONDS.toMillis(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(300);
-        assertThat(startFetch(url, 1).join()).isEqualTo(TIMEOUT);
+        assertMissed(startFetch(url, 1).join(), Reason.TIMEOUT, "No connection", "=1");
         assertThat(longResult).isNotDone();
     }
 
@@ -66,7 +64,7 @@ class ConnectTimeoutTest extends LoopbackFixture {
         String url = startHungServer(Step.HTTP_2_PREFACE) + "/doc";
         long startNanos = System.nanoTime();
 
-        assertThat(startFetch(url, 3500).join()).isEqualTo(TIMEOUT);
+        assertMissed(startFetch(url, 3500).join(), Reason.TIMEOUT, "No connection", "=3500");
         assertThat(NANOSECONDS.toMillis(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(3500);
         await().atMost(30, SECONDS).until(() -> getFetcher().getConnectionCount() == 0);
     }

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
-import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
 import io.netty.buffer.Unpooled;
@@ -28,7 +27,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A timeout is the pod's: delays of the network path do not count. */
 class FetchTimeoutTest extends LoopbackFixture {
-    private static final Missed TIMEOUT = new Missed(Reason.TIMEOUT, 0);
     /** Less than the time after which a request times out without any evidence. */
     private static final Duration MAX_WAIT = Duration.ofSeconds(12);
 
@@ -125,7 +123,7 @@ class FetchTimeoutTest extends LoopbackFixture {
     private void assertTimesOut(String url) {
         assertThat(startQuery(List.of(url), null).get(0))
                 .succeedsWithin(MAX_WAIT)
-                .isEqualTo(TIMEOUT);
+                .satisfies(ended -> assertMissed(ended, Reason.TIMEOUT, "fetchTimeoutMs"));
     }
 
     /** Returns the origin, which is one pod, of an HTTP/2 server to which the fetcher has a connection. */

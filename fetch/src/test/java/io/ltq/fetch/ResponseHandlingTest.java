@@ -45,12 +45,12 @@ class ResponseHandlingTest extends LoopbackFixture {
                         null))
                 .containsExactly(
                         new FetchResult.Redirected(origin + "/moved/doc?x=1"),
-                        new Missed(Reason.HTTP_ERROR, 304),
+                        new Missed(Reason.HTTP_ERROR, 304, "The server answered 304 Not Modified"),
                         new FetchResult.Denied(401),
                         new FetchResult.Denied(403),
                         new FetchResult.Absent(404),
                         new FetchResult.Absent(410),
-                        new Missed(Reason.HTTP_ERROR, 500));
+                        new Missed(Reason.HTTP_ERROR, 500, "The server answered 500 Internal Server Error"));
     }
 
     /** The base IRI is the URL as the query spelled it, which the fetcher does not keep. */
@@ -79,7 +79,9 @@ class ResponseHandlingTest extends LoopbackFixture {
         TestServer server =
                 startServer(Protocol.HTTP_1, call -> call.sendStatus(302, "location", "mailto:a@example.org"));
 
-        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.HTTP_ERROR, 302));
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc"))
+                .isEqualTo(
+                        new Missed(Reason.HTTP_ERROR, 302, "The redirect has no Location with an http or https URL"));
     }
 
     @ParameterizedTest
@@ -158,7 +160,7 @@ class ResponseHandlingTest extends LoopbackFixture {
         fetchTimeoutMs = 200;
         TestServer server = startServer(protocol, TestServer.Call::sendHalfBody);
 
-        assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isEqualTo(new Missed(Reason.TIMEOUT, 0));
+        assertMissed(fetchDocument(server.getOrigin() + "/a/doc"), Reason.TIMEOUT, "No complete body");
     }
 
     /** In each raw response, {@code |} stands for CRLF. It is sent a byte at a time, and then the connection is closed. */

@@ -41,7 +41,8 @@ class SuspendedServerTest extends LoopbackFixture {
         try {
             for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < SUSPENSION_NANOS; ) {
                 assertThat(fetchDocuments(urls, null))
-                        .isSubsetOf(new Missed(Reason.TIMEOUT, 0), new Missed(Reason.POD_UNAVAILABLE, 0));
+                        .extracting(result -> ((Missed) result).reason())
+                        .isSubsetOf(Reason.TIMEOUT, Reason.POD_UNAVAILABLE);
                 Thread.sleep(100);
             }
             fetchTimeoutMs = GENEROUS_TIMEOUT_MS;

@@ -46,6 +46,11 @@ public record PodResponse(
         return canStandIn(scope, rules, status, directives);
     }
 
+    /** Returns whether this is a document that can serve any user as an anonymous copy. */
+    public boolean isAnonymousDocument() {
+        return status == HttpResponseStatus.OK.code() && scope.isAnonymous() && result instanceof FetchResult.Fetched;
+    }
+
     static boolean canStandIn(CredentialScope scope, OriginRules rules, int status, CacheDirectives directives) {
         return status == HttpResponseStatus.OK.code() && scope.isAnonymous() && directives.isShareable(rules);
     }

@@ -1,64 +1,148 @@
 package io.ltq.fetch.cache;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
-import io.ltq.engine.spi.TimeSource;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
-import java.time.Duration;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The process's stored responses, bounded in bytes. A response is stored under its own scope, so no caller can file
- * it under another. Stale entries are kept a while for revalidation. Thread-safe.
+ * The stored responses of one event loop's pods. A response is stored under its own scope, so no caller can file it under
+ * another. Stale entries are kept a while for revalidation.
+ *
+ * <p>Most lookups miss, so the table is keyed by a hash and a miss reads one array element. Two keys with the same hash
+ * replace each other. Eviction is CLOCK: a hand passes over all entries, and removes those that have expired or, beyond
+ * the budget, were not read since it last looked for space. Confined to its event loop.
  */
 public final class ResponseCache {
-    private static final int ENTRY_OVERHEAD_BYTES = 600;
+    private static final int ENTRY_OVERHEAD_BYTES = 500;
     private static final int STALE_RETENTION_SECONDS = 10;
     private static final int MAX_RETENTION_SECONDS = 3600;
 
-    private record Key(String url, CredentialScope scope) {}
+    private static final class Entry {
+        final DocumentUrl url;
+        final PodResponse response;
+        final int byteCount;
+        final long expiryNanos;
+        boolean wasRead;
 
-    private final Cache<Key, PodResponse> responses;
+        Entry(DocumentUrl url, PodResponse response, long nowNanos) {
+            this.url = url;
+            this.response = response;
+            byteCount =
+                    ENTRY_OVERHEAD_BYTES + url.text().length() + response.getFieldBytes() + response.getBodyLength();
+            int lifetimeSeconds = Math.min(response.directives().lifetimeSeconds(), MAX_RETENTION_SECONDS);
+            expiryNanos = nowNanos + SECONDS.toNanos(lifetimeSeconds + STALE_RETENTION_SECONDS);
+        }
+    }
 
-    public ResponseCache(long maxBytes, TimeSource timeSource) {
-        responses = Caffeine.newBuilder()
-                .maximumWeight(maxBytes)
-                .weigher(ResponseCache::estimateBytes)
-                .expireAfter(Expiry.writing((Key key, PodResponse response) -> Duration.ofSeconds(
-                                Math.min(response.directives().lifetimeSeconds(), MAX_RETENTION_SECONDS))
-                        .plusSeconds(STALE_RETENTION_SECONDS)))
-                .ticker(timeSource::getNanos)
-                .executor(Runnable::run)
-                .build();
+    private final CacheBudget budget;
+    private final RunningClock clock;
+
+    /** Keeps the authors of links from choosing URLs that collide in the table. */
+    private final long keyFactor = ThreadLocalRandom.current().nextLong() | 1;
+
+    /** In the order in which the hand reaches them. */
+    private final Long2ObjectLinkedOpenHashMap<Entry> entries =
+            new Long2ObjectLinkedOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
+
+    private long byteCount;
+
+    /** Under load it is usually 0, which saves a lookup. */
+    private int credentialedCount;
+
+    private long lastSweepNanos;
+
+    public ResponseCache(CacheBudget budget, RunningClock clock) {
+        this.budget = budget;
+        this.clock = clock;
+    }
+
+    public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
+        Entry entry = entries.get(computeKey(url, CredentialScope.ANONYMOUS));
+        if (entry != null) {
+            prefetcher.consumeValue(entry.url.text().length() + entry.response.status());
+        }
     }
 
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
-        PodResponse response = responses.getIfPresent(new Key(url.getCacheKey(), scope));
-        return response != null && response.rules().uniform() == rules.uniform() ? response : null;
+        Entry entry = scope.isAnonymous() || credentialedCount > 0 ? entries.get(computeKey(url, scope)) : null;
+        if (entry == null
+                || !entry.url.equals(url)
+                || !entry.response.scope().equals(scope)
+                || entry.response.rules().uniform() != rules.uniform()) {
+            return null;
+        }
+        entry.wasRead = true;
+        return entry.response;
     }
 
+    /** Stores {@code response}, unless the stored one's request was sent later. */
     public void storeResponse(DocumentUrl url, PodResponse response) {
-        responses
-                .asMap()
-                .merge(
-                        new Key(url.getCacheKey(), response.scope()),
-                        response,
-                        (stored, added) -> added.sentAtNanos() - stored.sentAtNanos() >= 0 ? added : stored);
+        long key = computeKey(url, response.scope());
+        Entry stored = entries.get(key);
+        if (stored != null && stored.response.sentAtNanos() - response.sentAtNanos() > 0) {
+            return;
+        }
+        Entry added = new Entry(url, response, clock.getNanos());
+        if (budget.canHold(added.byteCount)) {
+            added.wasRead = stored != null;
+            countEntry(entries.putAndMoveToLast(key, added), -1);
+            countEntry(added, 1);
+            evictExcess();
+        } else {
+            countEntry(entries.remove(key), -1);
+        }
     }
 
     public void removeResponse(DocumentUrl url, CredentialScope scope) {
-        responses.invalidate(new Key(url.getCacheKey(), scope));
+        countEntry(entries.remove(computeKey(url, scope)), -1);
     }
 
-    public long getSizeBytes() {
-        return responses.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    /** Advances the hand, at a speed of one pass per {@link #STALE_RETENTION_SECONDS}. Call it periodically. */
+    public void evictResponses() {
+        long passNanos = SECONDS.toNanos(STALE_RETENTION_SECONDS);
+        long stepCount = entries.size() * Math.min(passNanos, clock.getNanos() - lastSweepNanos) / passNanos;
+        if (stepCount > 0) {
+            lastSweepNanos = clock.getNanos();
+        }
+        for (; stepCount > 0; stepCount--) {
+            advanceHand(false);
+        }
+        evictExcess();
     }
 
-    private static int estimateBytes(Key key, PodResponse response) {
-        return ENTRY_OVERHEAD_BYTES + key.url().length() + response.getFieldBytes() + response.getBodyLength();
+    private void evictExcess() {
+        while (budget.requiresEviction(byteCount)) {
+            advanceHand(true);
+        }
+    }
+
+    private void advanceHand(boolean needsSpace) {
+        long key = entries.firstLongKey();
+        Entry entry = entries.getAndMoveToLast(key);
+        if (entry.expiryNanos <= clock.getNanos() || (needsSpace && !entry.wasRead)) {
+            countEntry(entries.remove(key), -1);
+        }
+        entry.wasRead &= !needsSpace;
+    }
+
+    private void countEntry(@Nullable Entry entry, int sign) {
+        if (entry != null) {
+            byteCount += (long) sign * entry.byteCount;
+            budget.addBytes((long) sign * entry.byteCount);
+            credentialedCount += entry.response.scope().isAnonymous() ? 0 : sign;
+        }
+    }
+
+    private long computeKey(DocumentUrl url, CredentialScope scope) {
+        return ((long) scope.hashCode() << Integer.SIZE ^ Integer.toUnsignedLong(url.hashCode())) * keyFactor;
     }
 }

@@ -17,6 +17,7 @@ import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.LinkField;
 import io.ltq.fetch.pod.OriginRules;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
@@ -98,10 +99,10 @@ public final class ResponseInterpreter {
             case 401 ->
                 request.scope().isAnonymous()
                         ? new FetchResult.Denied(status)
-                        : new FetchResult.Missed(Reason.CREDENTIAL_REJECTED, status);
+                        : describeStatus(Reason.CREDENTIAL_REJECTED, status);
             case 403 -> new FetchResult.Denied(status);
             case 404, 410 -> new FetchResult.Absent(status);
-            default -> new FetchResult.Missed(Reason.HTTP_ERROR, status);
+            default -> describeStatus(Reason.HTTP_ERROR, status);
         };
         return new PodResponse(
                 result,
@@ -112,6 +113,11 @@ public final class ResponseInterpreter {
                 getDirectives(fields),
                 request.sentAtNanos(),
                 request.sentAtNanos());
+    }
+
+    /** Returns the failure for a final {@code status}. The server's own reason phrase is not quoted. */
+    public static FetchResult describeStatus(Reason reason, int status) {
+        return new FetchResult.Missed(reason, status, "The server answered " + HttpResponseStatus.valueOf(status));
     }
 
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
@@ -167,7 +173,8 @@ public final class ResponseInterpreter {
         String location = head.getField(Field.LOCATION);
         String target = location == null ? null : resolveReference(url, location);
         return target == null
-                ? new FetchResult.Missed(Reason.HTTP_ERROR, head.getStatus())
+                ? new FetchResult.Missed(
+                        Reason.HTTP_ERROR, head.getStatus(), "The redirect has no Location with an http or https URL")
                 : new FetchResult.Redirected(target);
     }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
-import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -15,10 +14,13 @@ import it.unimi.dsi.fastutil.HashCommon;
  * which may cost a request but never decides who is served. Confined to one event loop.
  */
 public final class UrlHistory {
-    /** Whether an anonymous response is expected to stand in for a request with a credential. */
+    /** What an anonymous request is expected to yield. */
     public enum Visibility {
         UNKNOWN,
-        PUBLIC,
+        /** A response that stands in for a request with a credential. */
+        SHARED,
+        /** A document that a signed-in user gets only as an anonymous copy. */
+        READABLE,
         RESTRICTED
     }
 
@@ -26,7 +28,8 @@ public final class UrlHistory {
     public static final int REPETITION_WINDOW_MS = 2000;
 
     /** For how long a failed anonymous attempt prevents the next, unless the server declares the document public. */
-    private static final int RESTRICTED_HINT_MS = 30_000;
+    private static final int RECHECK_INTERVAL_MS = 30_000;
+
     /** A body of this size costs more to transfer again than to store. */
     private static final int ALWAYS_CACHED_BYTES = 64 * 1024;
 
@@ -42,14 +45,9 @@ public final class UrlHistory {
     // The offsets of a slot's fields. Times are milliseconds modulo 2^32.
     private static final int URL_HASH = 0;
     private static final int RESPONSE_TIME = 1;
-    private static final int FLAGS = 2;
+    private static final int VISIBILITY = 2;
     private static final int VISIBILITY_TIME = 3;
     private static final int SLOT_LENGTH = 4;
-
-    // The bits of the field FLAGS.
-    private static final int VISIBILITY_MASK = 3;
-    private static final int STORED_ANONYMOUS = 4;
-    private static final int STORED_CREDENTIALED = 8;
 
     private final int[] slots = new int[SLOT_COUNT * SLOT_LENGTH];
     private final RunningClock clock;
@@ -61,16 +59,7 @@ public final class UrlHistory {
     /** Returns the time since the last response for {@code url}, or {@link Long#MAX_VALUE} if none is remembered. */
     public long getResponseAgeMillis(DocumentUrl url) {
         int slot = getSlot(url);
-        return slots[slot + URL_HASH] == url.getCacheKey().hashCode()
-                ? getAgeMillis(slot + RESPONSE_TIME)
-                : Long.MAX_VALUE;
-    }
-
-    /** Returns whether a response for {@code url} is remembered as stored: an anonymous one if {@code scope} is, else another. */
-    public boolean wasStored(DocumentUrl url, CredentialScope scope) {
-        int slot = getSlot(url);
-        return slots[slot + URL_HASH] == url.getCacheKey().hashCode()
-                && (slots[slot + FLAGS] & getStoredFlag(scope)) != 0;
+        return slots[slot + URL_HASH] == url.hashCode() ? getAgeMillis(slot + RESPONSE_TIME) : Long.MAX_VALUE;
     }
 
     public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
@@ -79,10 +68,17 @@ public final class UrlHistory {
 
     public Visibility getVisibility(DocumentUrl url) {
         int slot = getSlot(url);
-        Visibility visibility = VISIBILITIES[slots[slot + FLAGS] & VISIBILITY_MASK];
-        boolean expired =
-                visibility == Visibility.RESTRICTED && getAgeMillis(slot + VISIBILITY_TIME) > RESTRICTED_HINT_MS;
-        return expired || slots[slot + URL_HASH] != url.getCacheKey().hashCode() ? Visibility.UNKNOWN : visibility;
+        return slots[slot + URL_HASH] == url.hashCode() ? VISIBILITIES[slots[slot + VISIBILITY]] : Visibility.UNKNOWN;
+    }
+
+    /** Returns whether the known visibility of {@code url} is due for another check, which then counts as made. */
+    public boolean tryBeginRecheck(DocumentUrl url) {
+        int index = getSlot(url) + VISIBILITY_TIME;
+        boolean isDue = getAgeMillis(index) > RECHECK_INTERVAL_MS;
+        if (isDue) {
+            slots[index] = getNowMillis();
+        }
+        return isDue;
     }
 
     /** Returns whether {@code response}, not yet recorded, is large or likely to be requested again while usable. */
@@ -93,34 +89,33 @@ public final class UrlHistory {
                 || response.getBodyLength() >= ALWAYS_CACHED_BYTES;
     }
 
-    /** Records {@code response}, unless it is private and not {@code stored}, and so gives no hint. */
-    public void recordResponse(DocumentUrl url, PodResponse response, boolean stored) {
+    /** Records {@code response}, unless it is private and so gives no hint. */
+    public void recordResponse(DocumentUrl url, PodResponse response) {
         CacheDirectives directives = response.directives();
-        if (!stored && !directives.declaredPublic() && !response.scope().isAnonymous()) {
+        if (!directives.declaredPublic() && !response.scope().isAnonymous()) {
             return;
         }
         int slot = getSlot(url);
         Visibility previous = getVisibility(url);
-        int storedFlags =
-                slots[slot + URL_HASH] == url.getCacheKey().hashCode() ? slots[slot + FLAGS] & ~VISIBILITY_MASK : 0;
-        slots[slot + URL_HASH] = url.getCacheKey().hashCode();
+        slots[slot + URL_HASH] = url.hashCode();
         slots[slot + RESPONSE_TIME] = getNowMillis();
-        slots[slot + FLAGS] = previous.ordinal() | storedFlags | (stored ? getStoredFlag(response.scope()) : 0);
+        slots[slot + VISIBILITY] = previous.ordinal();
         // A credentialed response cannot show that a document is restricted: some servers mark them all private.
         if (response.scope().isAnonymous()) {
-            if (!(response.result() instanceof FetchResult.Missed)) {
-                setVisibility(slot, response.canStandIn() ? Visibility.PUBLIC : Visibility.RESTRICTED);
+            if (response.canStandIn()) {
+                setVisibility(slot, Visibility.SHARED);
+            } else if (!(response.result() instanceof FetchResult.Missed)) {
+                setVisibility(slot, response.isAnonymousDocument() ? Visibility.READABLE : Visibility.RESTRICTED);
             }
-        } else if (directives.declaredPublic()
-                && directives.isShareable(response.rules())
+        } else if (directives.isShareable(response.rules())
                 && response.result() instanceof FetchResult.Fetched
-                && (previous != Visibility.RESTRICTED || getAgeMillis(slot + VISIBILITY_TIME) > REPETITION_WINDOW_MS)) {
-            setVisibility(slot, Visibility.PUBLIC);
+                && (previous == Visibility.UNKNOWN || getAgeMillis(slot + VISIBILITY_TIME) > REPETITION_WINDOW_MS)) {
+            setVisibility(slot, Visibility.SHARED);
         }
     }
 
     private void setVisibility(int slot, Visibility visibility) {
-        slots[slot + FLAGS] = (slots[slot + FLAGS] & ~VISIBILITY_MASK) | visibility.ordinal();
+        slots[slot + VISIBILITY] = visibility.ordinal();
         slots[slot + VISIBILITY_TIME] = getNowMillis();
     }
 
@@ -132,11 +127,7 @@ public final class UrlHistory {
         return (int) (clock.getNanos() / 1_000_000);
     }
 
-    private static int getStoredFlag(CredentialScope scope) {
-        return scope.isAnonymous() ? STORED_ANONYMOUS : STORED_CREDENTIALED;
-    }
-
     private static int getSlot(DocumentUrl url) {
-        return (HashCommon.mix(url.getCacheKey().hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
+        return (HashCommon.mix(url.hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
     }
 }

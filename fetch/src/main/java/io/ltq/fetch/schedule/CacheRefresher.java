@@ -5,10 +5,11 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.QueryRequest;
-import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.cache.CacheDirectives;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -58,7 +59,10 @@ final class CacheRefresher {
         }
     }
 
-    private final PodScheduler scheduler;
+    private final SchedulerHost host;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+    private final DemandMeter demand;
     private final Map<String, Entry> entriesByUrl = new HashMap<>();
 
     /** The entries whose refresh is not in progress. */
@@ -71,8 +75,11 @@ final class CacheRefresher {
     private long currentSecond;
     private int refreshCountInSecond;
 
-    CacheRefresher(PodScheduler scheduler) {
-        this.scheduler = scheduler;
+    CacheRefresher(SchedulerHost host, RunningClock clock, FetchCounters counters, DemandMeter demand) {
+        this.host = host;
+        this.clock = clock;
+        this.counters = counters;
+        this.demand = demand;
     }
 
     /** Records that {@code response} has served {@code waiter}, whose document is near a seed. */
@@ -92,14 +99,14 @@ final class CacheRefresher {
             entriesByUrl.put(waiter.url.getCacheKey(), entry);
             scheduleRefresh(entry, fetched);
         }
-        entry.lastUseNanos = scheduler.clock.getNanos();
+        entry.lastUseNanos = clock.getNanos();
     }
 
     void refreshDueDocuments() {
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
         }
-        long nowNanos = scheduler.clock.getNanos();
+        long nowNanos = clock.getNanos();
         if (nowNanos / SECONDS.toNanos(1) != currentSecond) {
             currentSecond = nowNanos / SECONDS.toNanos(1);
             refreshCountInSecond = 0;
@@ -107,7 +114,7 @@ final class CacheRefresher {
         while (!scheduledEntries.isEmpty() && scheduledEntries.element().dueNanos <= nowNanos) {
             Entry entry = scheduledEntries.remove();
             if (nowNanos - entry.lastUseNanos < RETENTION_NANOS
-                    && refreshCountInSecond < scheduler.getDemandPerSecond() / DEMAND_PER_REFRESH) {
+                    && refreshCountInSecond < demand.getDemandPerSecond() / DEMAND_PER_REFRESH) {
                 refreshCountInSecond++;
                 startRefresh(entry);
             } else {
@@ -118,33 +125,29 @@ final class CacheRefresher {
 
     /** A response to a credential has no shared lifetime, so its anonymous version is due at once. */
     private void scheduleRefresh(Entry entry, FetchResult.Fetched fetched) {
-        entry.dueNanos = scheduler.clock.getNanos() + getRemainingNanos(fetched) - LEAD_TIME_NANOS;
+        entry.dueNanos = clock.getNanos() + getRemainingNanos(fetched) - LEAD_TIME_NANOS;
         scheduledEntries.add(entry);
     }
 
     private long getRemainingNanos(FetchResult.Fetched fetched) {
-        long ageNanos = scheduler.clock.getMonotonicNanos() - fetched.sentAtNanos();
+        long ageNanos = clock.getMonotonicNanos() - fetched.sentAtNanos();
         return Math.min(fetched.sharedLifetimeNanos(), MAX_LIFETIME_NANOS) - ageNanos;
     }
 
     private void startRefresh(Entry entry) {
-        long nowNanos = scheduler.clock.getMonotonicNanos();
-        long deadlineNanos = nowNanos + MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
-        FetchContext context =
-                new FetchContext("", null, nowNanos, deadlineNanos, QueryRequest.DEFAULT_FETCH_TIMEOUT_MS, 0);
-        Requester requester = new Requester(
-                context,
-                null,
-                (requestId, result) -> completions.add(() -> finishRefresh(entry, result)),
-                requestId -> completions.add(() -> removeEntry(entry)));
         // A pod in constant demand has no permit for a background request before the response expires.
-        FetchPriority priority = scheduler.clock.getNanos() - entry.lastUseNanos < LEAD_TIME_NANOS
+        FetchPriority priority = clock.getNanos() - entry.lastUseNanos < LEAD_TIME_NANOS
                 ? FetchPriority.NORMAL
                 : FetchPriority.BACKGROUND;
-        Waiter waiter = new Waiter(requester, 0, entry.url, entry.locator, priority);
+        Waiter waiter = Waiter.createInternal(
+                entry.url,
+                entry.locator,
+                priority,
+                clock,
+                (requestId, result) -> completions.add(() -> finishRefresh(entry, result)));
         waiter.keepsFresh = true;
-        scheduler.counters.addCount(FetchCounter.REFRESHES, 1);
-        scheduler.host.resubmitWaiter(waiter);
+        counters.addCount(FetchCounter.REFRESHES, 1);
+        host.resubmitWaiter(waiter);
     }
 
     private void finishRefresh(Entry entry, FetchResult result) {

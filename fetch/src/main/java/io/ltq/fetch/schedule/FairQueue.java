@@ -1,31 +1,112 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.SendAuthority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A pod's queued foreground requests. Each user has a FIFO lane, and the lanes take turns. Requests that serve
- * many users have a lane of their own, which gets every second turn: a backlog of private requests must not delay a
- * document that everyone is waiting for. A request that ended or changed lanes is dropped when it is next seen.
+ * A pod's queued requests that do not yield to all others. See journal/permit-order.md.
+ *
+ * <p>Requests that serve many users have a lane of their own, which gets every second turn: a backlog of private requests
+ * must not delay a document that everyone is waiting for. The others wait in one lane per user and importance.
+ *
+ * <p>The lanes of the least rank go first. Rank grows with the distance from the seeds and with the number of requests that a
+ * lane has had, because less depends on one of forty documents than on one of four. Within a rank, a lane's requests have
+ * turns one send interval apart, from their arrival. So users take turns, and yet a newcomer passes a short visit's requests
+ * only in their first second, after which they can rely on their position.
+ *
+ * <p>A request that ended or changed lanes is dropped when it is next seen. Confined to the pod's event loop.
  */
 final class FairQueue {
-    private final Object2ObjectLinkedOpenHashMap<String, ArrayDeque<PodRequest>> userLanes =
-            new Object2ObjectLinkedOpenHashMap<>(2);
+    /** In steps of rank, of which a lane gains two when its size doubles. */
+    private static final int IMPORTANCE_STEP = 3;
+
+    private record LaneKey(String user, int baseRank) {}
+
+    private static final class Lane {
+        final ArrayDeque<PodRequest> requests = new ArrayDeque<>(4);
+        final String user;
+        final int baseRank;
+        int totalCount;
+        long nextTurnNanos;
+
+        /** When the pod would have served its demand, if it had no other. */
+        long expiryNanos;
+
+        Lane(LaneKey key) {
+            user = key.user();
+            baseRank = key.baseRank();
+        }
+
+        void recordDemand(long intervalNanos, long nowNanos) {
+            totalCount++;
+            expiryNanos = Math.max(nowNanos, expiryNanos) + intervalNanos;
+        }
+
+        void addRequest(PodRequest request, long nowNanos) {
+            long intervalNanos = request.pod.limiter.getSendIntervalNanos();
+            recordDemand(intervalNanos, nowNanos);
+            request.turnNanos = Math.max(nowNanos, nextTurnNanos);
+            nextTurnNanos = request.turnNanos + intervalNanos;
+            requests.add(request);
+        }
+
+        /** All lanes that fit into one second of the limit have their base rank. */
+        int getRank() {
+            int secondCount = (totalCount - 1) / SendAuthority.POD_PERMIT_COUNT;
+            return baseRank + 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(secondCount));
+        }
+
+        boolean isEmpty() {
+            while (!requests.isEmpty() && hasLeftLane(requests.element())) {
+                requests.remove();
+            }
+            return requests.isEmpty();
+        }
+    }
+
+    private static final Comparator<Lane> LANE_ORDER =
+            comparingInt(Lane::getRank).thenComparingLong(lane -> lane.requests.element().turnNanos);
+
+    /** A lane is remembered until it expires, even without requests. */
+    private final Map<LaneKey, Lane> lanesByKey = new HashMap<>(2);
+
+    /** The lanes that may have requests. */
+    private final Set<Lane> lanes = new LinkedHashSet<>(2);
+
     private final ArrayDeque<PodRequest> sharedLane = new ArrayDeque<>(1);
     private boolean sharedLaneHasTurn = true;
 
     /** Adds a new request, or moves a queued one that has become shared. */
-    void addRequest(PodRequest request) {
+    void addRequest(PodRequest request, long nowNanos) {
         if (request.shared) {
             sharedLane.add(request);
-        } else {
-            userLanes.computeIfAbsent(request.user, user -> new ArrayDeque<>(4)).add(request);
+            return;
+        }
+        Lane lane = getOrCreateLane(request.user, request.priority);
+        lane.addRequest(request, nowNanos);
+        lanes.add(lane);
+    }
+
+    /** Counts a waiter of a shared request toward its lane, to which it returns if the response cannot be shared. */
+    void recordSharedWaiter(Pod pod, Waiter waiter, long nowNanos) {
+        if (hasUserRequests()) {
+            getOrCreateLane(waiter.requester.context.user(), waiter.priority)
+                    .recordDemand(pod.limiter.getSendIntervalNanos(), nowNanos);
         }
     }
 
@@ -34,14 +115,14 @@ final class FairQueue {
     }
 
     /** Returns an upper bound, which is exact after {@link #listRequests}. */
-    int getUserCount() {
-        return userLanes.size();
+    int countUsers() {
+        return (int) lanes.stream().map(lane -> lane.user).distinct().count();
     }
 
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
         return sharedLane.size()
-                + userLanes.values().stream().mapToInt(ArrayDeque::size).sum();
+                + lanes.stream().mapToInt(lane -> lane.requests.size()).sum();
     }
 
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */
@@ -64,32 +145,44 @@ final class FairQueue {
     }
 
     /** Removes the request whose turn it is from this non-empty queue. */
-    PodRequest removeNext() {
+    PodRequest removeNext(long nowNanos) {
+        forgetIdleLanes(nowNanos);
         boolean takeShared = !hasUserRequests() || sharedLaneHasTurn;
         if (takeShared && peekShared() != null) {
             sharedLaneHasTurn = false;
             return sharedLane.remove();
         }
         sharedLaneHasTurn = true;
-        return userLanes.getAndMoveToLast(userLanes.firstKey()).remove();
+        lanes.removeIf(Lane::isEmpty);
+        return Collections.min(lanes, LANE_ORDER).requests.remove();
     }
 
-    /** Returns the requests in about the order in which they will be sent if no others arrive. */
+    /** Returns the shared requests, then the others in the order in which they will be sent if no more arrive. */
     List<PodRequest> listRequests() {
         sharedLane.removeIf(request -> request.state != PodRequest.State.QUEUED);
-        userLanes.values().forEach(lane -> lane.removeIf(FairQueue::hasLeftUserLane));
-        userLanes.values().removeIf(ArrayDeque::isEmpty);
+        lanes.forEach(lane -> lane.requests.removeIf(FairQueue::hasLeftLane));
+        lanes.removeIf(Lane::isEmpty);
+        Map<Integer, List<PodRequest>> requestsByRank = new TreeMap<>();
+        for (Lane lane : lanes) {
+            requestsByRank
+                    .computeIfAbsent(lane.getRank(), rank -> new ArrayList<>())
+                    .addAll(lane.requests);
+        }
         List<PodRequest> requests = new ArrayList<>(sharedLane);
-        ArrayDeque<Iterator<PodRequest>> turns = new ArrayDeque<>();
-        userLanes.values().forEach(lane -> turns.add(lane.iterator()));
-        while (!turns.isEmpty()) {
-            Iterator<PodRequest> lane = turns.remove();
-            requests.add(lane.next());
-            if (lane.hasNext()) {
-                turns.add(lane);
-            }
+        for (List<PodRequest> equallyRanked : requestsByRank.values()) {
+            equallyRanked.sort(comparingLong(request -> request.turnNanos));
+            requests.addAll(equallyRanked);
         }
         return requests;
+    }
+
+    private void forgetIdleLanes(long nowNanos) {
+        lanesByKey.values().removeIf(lane -> lane.expiryNanos <= nowNanos && lane.isEmpty());
+    }
+
+    private Lane getOrCreateLane(String user, FetchPriority priority) {
+        int importance = priority.isNearSeed() ? 0 : priority.isBackground() ? 2 : 1;
+        return lanesByKey.computeIfAbsent(new LaneKey(user, importance * IMPORTANCE_STEP), Lane::new);
     }
 
     private @Nullable PodRequest peekShared() {
@@ -100,20 +193,15 @@ final class FairQueue {
     }
 
     private boolean hasUserRequests() {
-        while (!userLanes.isEmpty()) {
-            ArrayDeque<PodRequest> lane = requireNonNull(userLanes.get(userLanes.firstKey()));
-            if (lane.isEmpty()) {
-                userLanes.removeFirst();
-            } else if (hasLeftUserLane(lane.element())) {
-                lane.remove();
-            } else {
+        for (Iterator<Lane> iterator = lanes.iterator(); iterator.hasNext(); iterator.remove()) {
+            if (!iterator.next().isEmpty()) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean hasLeftUserLane(PodRequest request) {
+    private static boolean hasLeftLane(PodRequest request) {
         return request.shared || request.state != PodRequest.State.QUEUED;
     }
 }

@@ -1,88 +1,94 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
-import io.ltq.engine.spi.FetchResult;
-import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Skips queued waiters that their pod cannot serve in time, so that their queries need not wait for the deadline. A
- * backlog that can be served in time, or that a few users caused, is left to wait. See journal/hot-pods.md.
+ * backlog that can be served in time, or that a few users caused, is left to wait.
+ *
+ * <p>Under a sustained excess a long queue serves nobody more, so it is kept short. Only waiters in their first second are
+ * skipped for that; an older one stays for as long as its deadline allows. See journal/hot-pods.md. Confined to the
+ * scheduler's event loop.
  */
 final class LoadShedder {
-    /** The age of a backlog at its first review. */
-    static final long FIRST_REVIEW_NANOS = SECONDS.toNanos(1);
+    /** The time within which a waiter learns that it is skipped. */
+    private static final long DECISION_NANOS = SECONDS.toNanos(1);
 
-    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    private static final long REVIEW_INTERVAL_NANOS = DECISION_NANOS / 4;
     private static final int MIN_USER_COUNT = 4;
 
     /** The limit allows this many requests in 3 s. If they take longer, the cause may be a slow owner, so none is shed. */
-    private static final int MIN_KEPT_REQUEST_COUNT = 3 * SendAuthority.POD_PERMIT_COUNT;
-    /**
-     * From this level on the excess is sustained, and a waiter is kept only if it is served in half its time: a longer
-     * queue serves nobody more, and leaves those it serves no time for the document's links.
-     */
-    private static final int SUSTAINED_OVERLOAD_LEVEL = 4;
+    private static final int MIN_KEPT_COUNT = 3 * SendAuthority.POD_PERMIT_COUNT;
 
-    private static final FetchResult RATE_LIMITED = new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0);
-    private static final FetchResult UNAVAILABLE = new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0);
+    /** The queue length under a sustained excess, which suffices to use every permit until the next review. */
+    private static final int SUSTAINED_KEPT_COUNT = MIN_KEPT_COUNT / 2;
 
-    private final PodScheduler scheduler;
+    /** The level grows with each review that sheds and shrinks with each other. From this one on, the excess is sustained. */
+    private static final int SUSTAINED_LEVEL = 2;
 
-    LoadShedder(PodScheduler scheduler) {
-        this.scheduler = scheduler;
+    private final RunningClock clock;
+    private final WaiterOutcomes outcomes;
+
+    LoadShedder(RunningClock clock, WaiterOutcomes outcomes) {
+        this.clock = clock;
+        this.outcomes = outcomes;
     }
 
     /** Skips the waiters that would time out like the pod's last requests. */
-    void skipIfUnavailable(Pod pod, PodQueue queue) {
-        if (pod.getRemainingUnavailableNanos(scheduler.clock) > 0) {
-            for (PodRequest request : queue.listRequests()) {
-                skipWaiters(
-                        request,
-                        waiter -> MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs()) <= pod.silenceNanos,
-                        UNAVAILABLE);
+    void skipIfUnavailable(Pod pod) {
+        long silenceNanos = pod.silence == null ? 0 : pod.silence.getSilenceNanos(clock);
+        if (silenceNanos > 0) {
+            for (PodRequest request : pod.listQueuedRequests()) {
+                request.removeWaiters(
+                        waiter -> waiter.getTimeoutNanos() <= silenceNanos,
+                        waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));
             }
         }
     }
 
-    /** Reviews a queue that waits for the pod, not for authority. */
-    void reviewQueue(Pod pod, PodQueue queue, long nowNanos) {
-        skipIfUnavailable(pod, queue);
-        if (nowNanos < pod.pausedUntilNanos) {
-            FetchResult result = pod.pauseStatus == RetryPolicy.TOO_MANY_REQUESTS ? RATE_LIMITED : UNAVAILABLE;
-            for (PodRequest request : queue.listRequests()) {
-                skipWaiters(request, waiter -> isTooLate(waiter, pod.pausedUntilNanos - nowNanos, 1), result);
-            }
+    /** Sheds the excess of {@code queue} if a review is due, and returns when the next one is. */
+    long reviewQueue(Pod pod, PodQueue queue) {
+        long nowNanos = clock.getNanos();
+        if (queue.nextReviewNanos == 0) {
+            queue.nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+        } else if (nowNanos >= queue.nextReviewNanos) {
+            queue.nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+            // An excess during a handover is no evidence of a sustained one.
+            int level = queue.faultDelayed ? 0 : queue.overloadLevel;
+            level += shedExcess(pod, queue, level >= SUSTAINED_LEVEL) ? 1 : -1;
+            queue.overloadLevel = Math.max(0, Math.min(level, 4 * SUSTAINED_LEVEL));
         }
-        if (nowNanos >= pod.nextSheddingNanos) {
-            pod.nextSheddingNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-            int change = shedExcess(pod, queue) ? 1 : -1;
-            pod.overloadLevel = Math.max(0, Math.min(pod.overloadLevel + change, 2 * SUSTAINED_OVERLOAD_LEVEL));
-        }
+        return queue.nextReviewNanos;
     }
 
-    private boolean shedExcess(Pod pod, PodQueue queue) {
-        if (queue.getUserCount() < MIN_USER_COUNT) {
+    private boolean shedExcess(Pod pod, PodQueue queue, boolean isSustained) {
+        if (!queue.faultDelayed && queue.countUsers() < MIN_USER_COUNT) {
             return false;
         }
         List<PodRequest> requests = queue.listRequests();
-        boolean manyUsers = queue.getUserCount() >= MIN_USER_COUNT;
-        int waitDivisor = pod.overloadLevel >= SUSTAINED_OVERLOAD_LEVEL ? 2 : 1;
+        int minKeptCount = queue.countUsers() < MIN_USER_COUNT
+                ? Integer.MAX_VALUE
+                : isSustained ? SUSTAINED_KEPT_COUNT : MIN_KEPT_COUNT;
         // The estimate assumes all permits: those that this process lacks are the engine's fault, not the pod's.
-        long intervalNanos = pod.getSendIntervalNanos(SendAuthority.POD_PERMIT_COUNT);
+        long intervalNanos = pod.limiter.getSendIntervalNanos();
+        int sharedCount = 0;
         int keptCount = 0;
         boolean shed = false;
         for (PodRequest request : requests) {
-            scheduler.coalescer.removeWaiters(
-                    request, waiter -> waiter.requester.isClosed(), scheduler.outcomes::discardWaiter);
-            if (manyUsers && keptCount >= MIN_KEPT_REQUEST_COUNT && !request.shared && request.hasWaiters()) {
-                long expectedDelayNanos = pod.meanResponseNanos + keptCount * intervalNanos;
-                skipWaiters(request, waiter -> isTooLate(waiter, expectedDelayNanos, waitDivisor), RATE_LIMITED);
+            request.removeWaiters(waiter -> waiter.requester.isClosed(), outcomes::discardWaiter);
+            if (request.shared) {
+                sharedCount++;
+                continue;
+            }
+            if (keptCount >= minKeptCount && request.hasWaiters()) {
+                long delayNanos = (keptCount + Math.min(keptCount, sharedCount) + 1) * intervalNanos;
+                request.removeWaiters(
+                        waiter -> isExcess(waiter, delayNanos, isSustained), waiter -> shedWaiter(waiter, request));
                 shed |= !request.hasWaiters();
             }
             keptCount += request.hasWaiters() ? 1 : 0;
@@ -90,17 +96,21 @@ final class LoadShedder {
         return shed;
     }
 
-    private boolean isTooLate(Waiter waiter, long expectedDelayNanos, int waitDivisor) {
-        long nowNanos = scheduler.clock.getMonotonicNanos();
-        return nowNanos + expectedDelayNanos - waiter.joinedAtNanos > waiter.getMaxWaitNanos(waitDivisor, nowNanos);
+    /** A new waiter needs a margin, so that an error of the estimate does not reverse the decision later. */
+    private boolean isExcess(Waiter waiter, long delayNanos, boolean isSustained) {
+        long nowNanos = clock.getMonotonicNanos();
+        return nowNanos - waiter.joinedAtNanos < DECISION_NANOS
+                ? isSustained || !waiter.canWait(delayNanos + delayNanos / 4, nowNanos)
+                : !waiter.canWait(delayNanos, nowNanos);
     }
 
-    private void skipWaiters(PodRequest request, Predicate<Waiter> filter, FetchResult result) {
-        scheduler.coalescer.removeWaiters(request, filter, waiter -> {
-            scheduler.counters.addCount(
-                    result.equals(RATE_LIMITED) ? FetchCounter.SKIPPED_RATE_LIMIT : FetchCounter.SKIPPED_UNAVAILABLE,
-                    1);
-            scheduler.outcomes.completeWaiter(waiter, result);
-        });
+    /** A waiter whose credential gets no permit is scheduled again, for an anonymous copy. */
+    private void shedWaiter(Waiter waiter, PodRequest request) {
+        if (request.scope.isAnonymous()) {
+            outcomes.skipWaiter(waiter, Reason.POD_RATE_LIMIT);
+        } else {
+            waiter.acceptsAnonymousCopy = true;
+            outcomes.resubmitWaiter(waiter);
+        }
     }
 }

@@ -4,31 +4,44 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.SendAuthority;
+import java.util.Arrays;
 
 /**
  * The permits of one pod. A permit is reserved while its request waits for a socket, in use from the write, and free
  * again one second after the request is known to have arrived.
  *
  * <p>Invariant: two requests that use the same permit arrive more than a second apart, whatever the network delays.
- * So no second holds more arrivals than there are permits. The caller passes the current permit count, which may
- * change between calls. At most {@code maxInTransitCount} requests can still arrive at any time, on which the pod's next
- * owner relies. Confined to the pod's event loop.
+ * So no second holds more arrivals than there are permits. The caller passes the current result of
+ * {@link SendAuthority#getPermitCount}, which may change between calls. At most {@code maxInTransitCount} requests can
+ * still arrive at any time, on which the pod's next owner relies. Confined to the pod's event loop.
  */
 final class PermitLimiter {
     /** One second, plus a margin for a pod whose clock is slightly slow or counts whole milliseconds. */
     static final long RELEASE_DELAY_NANOS = MILLISECONDS.toNanos(1005);
 
-    /** When the permits of arrived requests become free, in no order. */
-    private final long[] releaseTimes = new long[SendAuthority.POD_PERMIT_COUNT];
+    private static final int TYPICAL_ARRIVAL_COUNT = 6;
 
+    private final int requestRate;
     private final int maxInTransitCount;
-    private int arrivedCount;
 
+    /** The latest arrival times of the requests whose permits are not yet free, in ascending order. */
+    private long[] arrivalTimes = new long[TYPICAL_ARRIVAL_COUNT];
+
+    private int arrivedCount;
     private int reservedCount;
     private int inTransitCount;
 
-    PermitLimiter(int maxInTransitCount) {
-        this.maxInTransitCount = maxInTransitCount;
+    /** The mean time from the write of an answered request until its arrival was known. */
+    private long meanArrivalNanos = RELEASE_DELAY_NANOS / 10;
+
+    /** {@code requestRate} scales all permit counts, if it is not {@link SendAuthority#POD_PERMIT_COUNT}. */
+    PermitLimiter(int requestRate, int maxInTransitCount) {
+        this.requestRate = requestRate;
+        this.maxInTransitCount = scaleCount(maxInTransitCount);
+    }
+
+    int getRequestRate() {
+        return requestRate;
     }
 
     /** Returns how many more permits can be reserved. */
@@ -63,47 +76,69 @@ final class PermitLimiter {
     /** Records that one request in transit arrives by {@code latestArrivalNanos} or never. */
     void recordArrival(long latestArrivalNanos) {
         inTransitCount--;
-        releaseTimes[arrivedCount++] = latestArrivalNanos + RELEASE_DELAY_NANOS;
+        if (arrivedCount == arrivalTimes.length) {
+            arrivalTimes = Arrays.copyOf(arrivalTimes, 2 * arrivedCount);
+        }
+        int index = arrivedCount++;
+        for (; index > 0 && arrivalTimes[index - 1] > latestArrivalNanos; index--) {
+            arrivalTimes[index] = arrivalTimes[index - 1];
+        }
+        arrivalTimes[index] = latestArrivalNanos;
+    }
+
+    void recordArrivalDelay(long delayNanos) {
+        meanArrivalNanos += (delayNanos - meanArrivalNanos) / 8;
+    }
+
+    /** Returns the mean time between requests when all permits are in constant use. */
+    long getSendIntervalNanos() {
+        return (RELEASE_DELAY_NANOS + meanArrivalNanos) / requestRate;
     }
 
     /** Returns the earliest time at which another permit can become usable without a call of {@link #recordArrival}. */
     long getNextReleaseNanos(long nowNanos) {
-        long earliestNanos = nowNanos + RELEASE_DELAY_NANOS;
-        for (int index = 0; index < arrivedCount; index++) {
-            long arrivalNanos = releaseTimes[index] - RELEASE_DELAY_NANOS;
-            if (arrivalNanos > nowNanos) {
-                earliestNanos = Math.min(earliestNanos, arrivalNanos);
-            } else if (releaseTimes[index] > nowNanos) {
-                earliestNanos = Math.min(earliestNanos, releaseTimes[index]);
-            }
-        }
-        return earliestNanos;
+        releasePermits(nowNanos);
+        long releaseNanos = (arrivedCount == 0 ? nowNanos : arrivalTimes[0]) + RELEASE_DELAY_NANOS;
+        int futureCount = countFutureArrivals(nowNanos);
+        return futureCount == 0 ? releaseNanos : Math.min(releaseNanos, arrivalTimes[arrivedCount - futureCount]);
     }
 
     /** Returns whether all permits are free, so that a new limiter could replace this one. */
     boolean isUnused(long nowNanos) {
-        return reservedCount == 0 && getUsedCount(nowNanos) == 0;
+        releasePermits(nowNanos);
+        return reservedCount + inTransitCount + arrivedCount == 0;
     }
 
     void prefetchState(Prefetcher prefetcher) {
-        prefetcher.consumeValue((int) releaseTimes[0]);
+        prefetcher.consumeValue((int) arrivalTimes[0]);
     }
 
     private int getUsableCount(int permitCount, long nowNanos) {
-        int unusedCount = permitCount - getUsedCount(nowNanos);
-        int pendingArrivalCount = inTransitCount;
-        for (int index = 0; index < arrivedCount; index++) {
-            pendingArrivalCount += releaseTimes[index] - RELEASE_DELAY_NANOS > nowNanos ? 1 : 0;
-        }
-        return Math.min(unusedCount, maxInTransitCount - pendingArrivalCount);
+        releasePermits(nowNanos);
+        return Math.min(scaleCount(permitCount) - arrivedCount, maxInTransitCount - countFutureArrivals(nowNanos))
+                - inTransitCount;
     }
 
-    private int getUsedCount(long nowNanos) {
-        for (int index = arrivedCount - 1; index >= 0; index--) {
-            if (releaseTimes[index] <= nowNanos) {
-                releaseTimes[index] = releaseTimes[--arrivedCount];
-            }
+    private int scaleCount(int permitCount) {
+        return permitCount * requestRate / SendAuthority.POD_PERMIT_COUNT;
+    }
+
+    private int countFutureArrivals(long nowNanos) {
+        int count = 0;
+        while (count < arrivedCount && arrivalTimes[arrivedCount - 1 - count] > nowNanos) {
+            count++;
         }
-        return inTransitCount + arrivedCount;
+        return count;
+    }
+
+    private void releasePermits(long nowNanos) {
+        int count = 0;
+        while (count < arrivedCount && arrivalTimes[count] + RELEASE_DELAY_NANOS <= nowNanos) {
+            count++;
+        }
+        if (count > 0) {
+            arrivedCount -= count;
+            System.arraycopy(arrivalTimes, count, arrivalTimes, 0, arrivedCount);
+        }
     }
 }

@@ -1,185 +1,207 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.PodLocation;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one pod, which exists from its first request until its permits are free again. Times are on the
- * {@link RunningClock}. Confined to the pod's event loop.
+ * One pod, from its first request until its permits are free again. Each component has one writer, which its comment
+ * names; those that most pods never need are null. Times are on the {@link RunningClock}. Confined to the pod's event loop.
  */
 final class Pod {
-    private static final int TYPICAL_REQUEST_COUNT = 4;
+    private static final int INITIAL_BUCKET_COUNT = 8;
+    private static final int HASH_SEED = ThreadLocalRandom.current().nextInt();
 
     final String key;
     final PermitLimiter limiter;
-    /** The exchanges that were sent and have not ended. */
-    final List<PodExchange> openExchanges = new ArrayList<>(TYPICAL_REQUEST_COUNT);
 
-    /**
-     * The head of each URL's list of open requests; present only while there is one. It is allocated next to the
-     * requests, whereas one table for all pods costs a cache miss and a dirty card per access.
-     */
-    private @Nullable Map<String, PodRequest> requestsByUrl;
-
-    int shard;
-    /** Present only while requests wait for permits. */
+    /** Written by {@link RequestDispatcher}; present only while requests wait for permits. */
     @Nullable
     PodQueue queue;
-    /** Present while this stands for an origin's URLs of unknown storage root. */
+
+    /** Written by {@link PauseKeeper}; present while the pod refuses requests. */
+    @Nullable
+    PodPauses pauses;
+
+    /** Written by {@link StragglerMonitor}; present from a timeout or refusal until the next response. */
+    @Nullable
+    PodSilence silence;
+
+    /** Written by {@link StorageDiscovery}; present while this stands for an origin's URLs of unknown storage root. */
     @Nullable
     UndiscoveredOrigin undiscovered;
 
-    /** The tick of the timing wheel at which the pod is due; a past tick if it is not scheduled. */
-    long dueTick = -1;
-    /** Whether a request is between its authority check and the end of its socket write. */
-    boolean writeInProgress;
-    /** Whether the queue waits for authority rather than for the pod limit. */
-    boolean faultDelayed;
+    /** Written by {@link PodTable}: the location of the latest waiter. */
+    PodLocation location;
 
-    /** Until when the pod asked for no requests, with the status {@link #pauseStatus}. */
-    long pausedUntilNanos;
-
-    int pauseStatus;
-
-    /** Until when queries are assumed to compete for the pod's public documents. */
-    long contendedUntilNanos;
-
-    /** Makes a busy pod's documents be looked up in the cache even if the URL history has forgotten them. */
-    boolean hasStoredResponse;
-
-    /** Until when background requests get no permit; see {@link PermitReserve}. */
-    long reservedUntilNanos;
-
-    /** The last session that asked for this pod, or 0. A reference would retain its query for as long as a pause lasts. */
-    private long lastRequesterId;
-
-    private boolean hasSeveralRequesters;
-
-    long lastSendNanos;
-    long nextPacedNanos;
-    long meanResponseNanos = MILLISECONDS.toNanos(100);
-
-    /** The mean time from the write of an answered request until its arrival was known. */
-    private long meanArrivalNanos = meanResponseNanos;
-
-    long lastResponseNanos;
-
-    /** The number of requests that were sent after the last response and timed out or were refused. */
-    int silentTimeoutCount;
-    /** Until when a waiter without a permit is skipped if its fetch timeout is at most {@link #silenceNanos}. */
-    long unavailableUntilNanos;
-
-    long silenceNanos;
-    /** The same bound on the monotonic clock, which ends the skipping early if this process stalls. */
-    long evidenceExpiryNanos;
-
-    long nextSheddingNanos;
-    /** Grows with each review of the queue that sheds, and shrinks with each that does not. */
-    int overloadLevel;
-
-    long demandWindow;
+    // Written by DemandMeter.
+    int demandSecond;
     int demandCount;
-    /** Whether it is a candidate for the hottest pods. */
     boolean hot;
 
-    Pod(String key, int maxInTransitCount) {
+    // Written by BackgroundPacer.
+    long nextBackgroundNanos;
+    long lastRequesterId;
+    boolean hasSeveralRequesters;
+
+    /** Written by {@link TimingWheel}; a past tick if the pod is not scheduled. */
+    long dueTick = -1;
+
+    /** Written by {@link WriteGate}: whether a request is between its authority check and the end of its socket write. */
+    boolean writeInProgress;
+
+    /** Written by {@link RequestCoalescer}: until when queries are assumed to compete for the public documents. */
+    long contendedUntilNanos;
+
+    /** Written by {@link RequestDispatcher}: the earliest time for the next request that is {@link PodRequest#paced}. */
+    long nextPacedNanos;
+
+    /** Written by {@link StragglerMonitor}; 0 before the first response. */
+    long lastResponseNanos;
+
+    /** The open requests, chained by their URL's hash. One table for all pods would cost a cache miss per access. */
+    private @Nullable PodRequest[] buckets = new PodRequest[INITIAL_BUCKET_COUNT];
+
+    private int requestCount;
+
+    /** The head of the list of the exchanges that were sent and have not ended. */
+    private @Nullable PodExchange firstExchange;
+
+    Pod(String key, PodLocation location, PermitLimiter limiter) {
         this.key = key;
-        limiter = new PermitLimiter(maxInTransitCount);
+        this.location = location;
+        this.limiter = limiter;
     }
 
     /** Returns whether dropping this state loses nothing that the limit or a waiter depends on. */
     boolean isUnused(long nowNanos) {
         return queue == null
-                && openExchanges.isEmpty()
+                && pauses == null
+                && firstExchange == null
                 && !writeInProgress
-                && nowNanos >= pausedUntilNanos
                 && limiter.isUnused(nowNanos);
     }
 
+    /** Returns an open request for {@code url}; {@link #findNextRequest} gives the others. */
     @Nullable
     PodRequest findFirstRequest(DocumentUrl url) {
-        return requestsByUrl == null ? null : requestsByUrl.get(url.getCacheKey());
+        int urlHash = computeHash(url);
+        return findInChain(buckets[getBucketIndex(urlHash)], url, urlHash);
+    }
+
+    @Nullable
+    PodRequest findNextRequest(PodRequest request) {
+        return findInChain(request.nextInBucket, request.url, request.urlHash);
     }
 
     void addRequest(PodRequest request) {
-        if (requestsByUrl == null) {
-            requestsByUrl = new HashMap<>(TYPICAL_REQUEST_COUNT);
-        }
-        request.nextForUrl = requestsByUrl.put(request.url.getCacheKey(), request);
-    }
-
-    /** Removes {@code request} if it was added, and returns the first of the other open requests for its URL. */
-    @Nullable
-    PodRequest removeRequest(PodRequest request) {
-        if (requestsByUrl == null) {
-            return null;
-        }
-        PodRequest first = requestsByUrl.remove(request.url.getCacheKey());
-        if (request.equals(first)) {
-            first = request.nextForUrl;
-        }
-        for (PodRequest other = first; other != null; other = other.nextForUrl) {
-            if (request.equals(other.nextForUrl)) {
-                other.nextForUrl = request.nextForUrl;
+        if (++requestCount > buckets.length) {
+            @Nullable PodRequest[] previousBuckets = buckets;
+            buckets = new PodRequest[4 * previousBuckets.length];
+            for (PodRequest first : previousBuckets) {
+                for (PodRequest moved = first, next; moved != null; moved = next) {
+                    next = moved.nextInBucket;
+                    linkRequest(moved);
+                }
             }
         }
-        if (first != null) {
-            requestsByUrl.put(request.url.getCacheKey(), first);
-        } else if (requestsByUrl.isEmpty()) {
-            requestsByUrl = null;
+        linkRequest(request);
+    }
+
+    /** Removes {@code request} if it was added. */
+    void removeRequest(PodRequest request) {
+        int index = getBucketIndex(request.urlHash);
+        PodRequest previous = null;
+        for (PodRequest other = buckets[index]; other != null; other = other.nextInBucket) {
+            if (other.equals(request)) {
+                if (previous == null) {
+                    buckets[index] = request.nextInBucket;
+                } else {
+                    previous.nextInBucket = request.nextInBucket;
+                }
+                request.nextInBucket = null;
+                requestCount--;
+                return;
+            }
+            previous = other;
         }
-        request.nextForUrl = null;
-        return first;
+    }
+
+    void addExchange(PodExchange exchange) {
+        exchange.nextOpen = firstExchange;
+        firstExchange = exchange;
+    }
+
+    void removeExchange(PodExchange exchange) {
+        if (exchange.equals(firstExchange)) {
+            firstExchange = exchange.nextOpen;
+        } else {
+            for (PodExchange other = firstExchange; other != null; other = other.nextOpen) {
+                if (exchange.equals(other.nextOpen)) {
+                    other.nextOpen = exchange.nextOpen;
+                    break;
+                }
+            }
+        }
+        exchange.nextOpen = null;
+    }
+
+    /** Returns a copy of the list of open exchanges, because ending one can reset a connection and so end others. */
+    List<PodExchange> listExchanges() {
+        if (firstExchange == null) {
+            return List.of();
+        }
+        List<PodExchange> exchanges = new ArrayList<>();
+        for (PodExchange exchange = firstExchange; exchange != null; exchange = exchange.nextOpen) {
+            exchanges.add(exchange);
+        }
+        return exchanges;
+    }
+
+    /** Returns a copy of the queue, in about the order of service. */
+    List<PodRequest> listQueuedRequests() {
+        return queue == null ? List.of() : queue.listRequests();
     }
 
     void prefetchState(Prefetcher prefetcher) {
-        prefetcher.consumeValue(shard + openExchanges.size() + (requestsByUrl == null ? 0 : requestsByUrl.size()));
+        prefetcher.consumeValue(buckets.length + (int) lastResponseNanos + location.shard());
         limiter.prefetchState(prefetcher);
     }
 
-    void recordRequester(Requester requester) {
-        hasSeveralRequesters |= lastRequesterId != 0 && lastRequesterId != requester.id;
-        lastRequesterId = requester.id;
+    /** The author of links can choose any number of URLs with one {@code hashCode}, which only a small table tolerates. */
+    private int computeHash(DocumentUrl url) {
+        if (buckets.length == INITIAL_BUCKET_COUNT) {
+            return url.text().hashCode();
+        }
+        int hash = HASH_SEED;
+        for (int index = url.pathStart(); index < url.text().length(); index++) {
+            hash = HashCommon.mix(hash ^ url.text().charAt(index));
+        }
+        return hash;
     }
 
-    boolean hasSeveralRequesters() {
-        return hasSeveralRequesters;
+    private void linkRequest(PodRequest request) {
+        request.urlHash = computeHash(request.url);
+        int index = getBucketIndex(request.urlHash);
+        request.nextInBucket = buckets[index];
+        buckets[index] = request;
     }
 
-    boolean hasQueuedRequests() {
-        return queue != null && !queue.isEmpty();
+    private int getBucketIndex(int urlHash) {
+        return HashCommon.mix(urlHash) & (buckets.length - 1);
     }
 
-    /** Returns the mean time between requests when all of {@code permitCount} permits are in constant use. */
-    long getSendIntervalNanos(int permitCount) {
-        return (PermitLimiter.RELEASE_DELAY_NANOS + meanArrivalNanos) / permitCount;
-    }
-
-    /** For {@code durationNanos}, skips the queued waiters whose fetch timeout is at most {@code observedSilenceNanos}. */
-    void markUnavailable(long observedSilenceNanos, long durationNanos, RunningClock clock) {
-        silenceNanos = observedSilenceNanos;
-        unavailableUntilNanos = clock.getNanos() + durationNanos;
-        evidenceExpiryNanos = clock.getMonotonicNanos() + durationNanos;
-    }
-
-    /** Returns a positive time only while the pod is marked unavailable. */
-    long getRemainingUnavailableNanos(RunningClock clock) {
-        return Math.min(unavailableUntilNanos - clock.getNanos(), evidenceExpiryNanos - clock.getMonotonicNanos());
-    }
-
-    void recordResponse(long responseTimeNanos, long arrivalTimeNanos, long nowNanos) {
-        meanArrivalNanos += (arrivalTimeNanos - meanArrivalNanos) / 8;
-        meanResponseNanos += (responseTimeNanos - meanResponseNanos) / 8;
-        lastResponseNanos = nowNanos;
-        silentTimeoutCount = 0;
-        unavailableUntilNanos = 0;
+    private static @Nullable PodRequest findInChain(@Nullable PodRequest first, DocumentUrl url, int urlHash) {
+        PodRequest request = first;
+        while (request != null && (request.urlHash != urlHash || !request.url.equals(url))) {
+            request = request.nextInBucket;
+        }
+        return request;
     }
 }

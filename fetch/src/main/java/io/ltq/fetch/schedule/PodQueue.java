@@ -3,7 +3,6 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -12,48 +11,61 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests that wait for a pod's permits. Background requests come last, those of the oldest query first, until
  * they are promoted to the {@link FairQueue} of all others. A request that ended or was promoted is dropped when it is
- * next seen.
+ * next seen. Times are on the running clock. Confined to the pod's event loop.
  */
 final class PodQueue {
-    private static final Comparator<PodRequest> PROMOTION_ORDER =
-            Comparator.comparingLong(request -> request.promotionNanos);
+    private record BackgroundEntry(PodRequest request, long promotionNanos) implements Comparable<BackgroundEntry> {
+        @Override
+        public int compareTo(BackgroundEntry other) {
+            return Long.compare(promotionNanos, other.promotionNanos);
+        }
 
-    private final Queue<PodRequest> background = new PriorityQueue<>(PROMOTION_ORDER);
+        boolean isObsolete() {
+            return !request.background || request.state != PodRequest.State.QUEUED;
+        }
+    }
+
+    /** Written by {@link RequestDispatcher}: whether the queue waits for authority rather than for the pod limit. */
+    boolean faultDelayed;
+
+    // Written by LoadShedder.
+    long nextReviewNanos;
+    int overloadLevel;
+
+    private final Queue<BackgroundEntry> background = new PriorityQueue<>(4);
 
     /** Created on first use, because most queues hold only background requests. */
     private @Nullable FairQueue foreground;
 
-    void addRequest(PodRequest request) {
-        if (request.background) {
-            background.add(request);
-            return;
-        }
+    /** Adds a request that yields to all others until {@code promotionNanos}. */
+    void addBackgroundRequest(PodRequest request, long promotionNanos) {
+        request.background = true;
+        background.add(new BackgroundEntry(request, promotionNanos));
+    }
+
+    /** Adds a new request, or moves a queued one that is promoted or has become shared. */
+    void addForegroundRequest(PodRequest request, long nowNanos) {
+        request.background = false;
         if (foreground == null) {
             foreground = new FairQueue();
         }
-        foreground.addRequest(request);
+        foreground.addRequest(request, nowNanos);
     }
 
-    /** Records that the queued {@code request} serves several users. */
-    void shareRequest(PodRequest request) {
-        request.shared = true;
-        if (!request.background) {
-            addRequest(request);
+    /** Records that {@code waiter} waits for a shared request. */
+    void recordSharedWaiter(Pod pod, Waiter waiter, long nowNanos) {
+        if (foreground != null) {
+            foreground.recordSharedWaiter(pod, waiter, nowNanos);
         }
-    }
-
-    void promoteRequest(PodRequest request) {
-        request.background = false;
-        addRequest(request);
     }
 
     /** Promotes the background requests that are due, and returns when the next one is. */
     long promoteDueRequests(long nowNanos) {
-        for (PodRequest request = peekBackground(); request != null; request = peekBackground()) {
-            if (request.promotionNanos > nowNanos) {
-                return request.promotionNanos;
+        for (BackgroundEntry entry = peekBackground(); entry != null; entry = peekBackground()) {
+            if (entry.promotionNanos() > nowNanos) {
+                return entry.promotionNanos();
             }
-            promoteRequest(request);
+            addForegroundRequest(entry.request(), nowNanos);
         }
         return Long.MAX_VALUE;
     }
@@ -67,8 +79,8 @@ final class PodQueue {
     }
 
     /** Returns an upper bound on the users with foreground requests, which is exact after {@link #listRequests}. */
-    int getUserCount() {
-        return foreground == null ? 0 : foreground.getUserCount();
+    int countUsers() {
+        return foreground == null ? 0 : foreground.countUsers();
     }
 
     /** Returns an upper bound on the number of requests. */
@@ -80,8 +92,8 @@ final class PodQueue {
         if (hasForegroundRequests()) {
             return requireNonNull(foreground).isNextPaced();
         }
-        PodRequest next = peekBackground();
-        return next != null && next.paced;
+        BackgroundEntry next = peekBackground();
+        return next != null && next.request().paced;
     }
 
     /** Returns how many paced requests are sent together with, and including, the next one. */
@@ -90,26 +102,24 @@ final class PodQueue {
     }
 
     /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
-    PodRequest removeNext() {
-        return hasForegroundRequests() ? requireNonNull(foreground).removeNext() : background.remove();
+    PodRequest removeNext(long nowNanos) {
+        return hasForegroundRequests()
+                ? requireNonNull(foreground).removeNext(nowNanos)
+                : background.remove().request();
     }
 
     /** Returns the requests in about the order in which they will be sent if no others arrive. */
     List<PodRequest> listRequests() {
         List<PodRequest> requests = foreground == null ? new ArrayList<>() : foreground.listRequests();
-        background.removeIf(PodQueue::hasLeftBackground);
-        requests.addAll(background);
+        background.removeIf(BackgroundEntry::isObsolete);
+        background.forEach(entry -> requests.add(entry.request()));
         return requests;
     }
 
-    private @Nullable PodRequest peekBackground() {
-        while (!background.isEmpty() && hasLeftBackground(background.element())) {
+    private @Nullable BackgroundEntry peekBackground() {
+        while (!background.isEmpty() && background.element().isObsolete()) {
             background.remove();
         }
         return background.peek();
-    }
-
-    private static boolean hasLeftBackground(PodRequest request) {
-        return !request.background || request.state != PodRequest.State.QUEUED;
     }
 }

@@ -10,14 +10,20 @@ import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One GET of a URL under one credential scope, and the waiters that share it. It is sent at most once. */
+/**
+ * One GET of a URL under one credential scope, and the waiters that share it. It is sent at most once, and is listed in
+ * its pod until it ends. Confined to the pod's event loop.
+ */
 final class PodRequest {
     enum State {
         QUEUED,
@@ -35,45 +41,52 @@ final class PodRequest {
     final String user;
     final boolean requiresNewConnection;
     final boolean requiresOwnConnection;
-    final FetchPriority priority;
     final boolean keepsFresh;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
-    /** The stale response that this request replaces. */
-    final @Nullable PodResponse stored;
 
-    /** {@link #stored}, if the request may carry its entity tag. */
+    /** The stale response whose entity tag the request carries. */
     final @Nullable PodResponse revalidated;
 
     State state = State.QUEUED;
+    FetchPriority priority;
+
+    /** Whether a stored response is outdated by the response to this request. */
+    boolean replacesStored;
+
     /** When it was sent, on the monotonic clock. */
     long sentAtNanos;
-    /** Whether it waits in the shared lane of its pod's queue. */
+
+    /** Whether it serves several users, and so waits in the shared lane of its pod's queue. */
     boolean shared;
+
     /** Whether it repeats a recent request of a contended pod, and so gains waiters while it waits. */
     boolean paced;
-    /** Whether it yields to all other requests, as it does at most until {@link #promotionNanos} on the running clock. */
+
+    /** Whether it yields to all other requests. */
     boolean background;
 
-    long promotionNanos;
+    /** Written by {@link FairQueue}: its turn among the requests of its rank. */
+    long turnNanos;
 
     /** For a hedge, the slow request whose waiters it serves. */
     @Nullable
     PodRequest hedgedRequest;
-    /** The next open request for the same URL. */
+
+    // Written by Pod.
+    int urlHash;
+
     @Nullable
-    PodRequest nextForUrl;
+    PodRequest nextInBucket;
 
     private @Nullable Waiter firstWaiter;
     private int minTimeoutMs = Integer.MAX_VALUE;
 
     /** Creates a request for the document of {@code waiter}; an anonymous one if {@code token} is null. */
-    PodRequest(Pod pod, Waiter waiter, @Nullable AccessToken token, @Nullable PodResponse stored) {
+    PodRequest(Pod pod, Waiter waiter, @Nullable AccessToken token, @Nullable PodResponse revalidated) {
         this.pod = pod;
         this.token = token;
-        this.stored = stored;
-        revalidated =
-                stored != null && stored.canRevalidate(waiter.requester.context, waiter.joinedAtNanos) ? stored : null;
+        this.revalidated = revalidated;
         url = waiter.url;
         priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;
@@ -86,21 +99,39 @@ final class PodRequest {
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
-    /** Returns whether the session of a waiter has got another credential since the request was made. */
-    boolean hasOutdatedCredential() {
-        for (Waiter waiter = firstWaiter; credential != null && waiter != null; waiter = waiter.next) {
-            if (!requireNonNull(waiter.requester.credential).scope().equals(scope)) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns a second request for the same document and scope, without waiters of its own. */
+    PodRequest createHedge() {
+        return new PodRequest(this);
     }
 
-    /** Returns a second request for the same document, without waiters of its own. */
-    PodRequest createHedge() {
-        PodRequest hedge = new PodRequest(pod, requireNonNull(firstWaiter), token, stored);
-        hedge.hedgedRequest = this;
-        return hedge;
+    private PodRequest(PodRequest hedged) {
+        hedgedRequest = hedged;
+        pod = hedged.pod;
+        token = hedged.token;
+        revalidated = hedged.revalidated;
+        url = hedged.url;
+        priority = hedged.priority;
+        keepsFresh = hedged.keepsFresh;
+        locator = hedged.locator;
+        location = hedged.location;
+        user = hedged.user;
+        requiresNewConnection = false;
+        requiresOwnConnection = false;
+        credential = hedged.credential;
+        scope = hedged.scope;
+    }
+
+    /** Returns the fields that this request adds to the common ones, or null if its token is spent. */
+    @Nullable
+    List<HeaderField> createHeaderFields() {
+        List<HeaderField> fields = token == null ? List.of() : token.createHeaderFields(url);
+        if (fields == null || revalidated == null) {
+            return fields;
+        }
+        List<HeaderField> conditionalFields = new ArrayList<>(fields);
+        conditionalFields.add(
+                new HeaderField(HeaderField.Name.IF_NONE_MATCH, requireNonNull(revalidated.findValidator())));
+        return conditionalFields;
     }
 
     void addWaiter(Waiter waiter) {
@@ -109,12 +140,42 @@ final class PodRequest {
         minTimeoutMs = Math.min(minTimeoutMs, waiter.requester.context.fetchTimeoutMs());
     }
 
-    void prefetchWaiter(Prefetcher prefetcher) {
-        if (firstWaiter != null) {
-            Requester requester = firstWaiter.requester;
-            // The identity hash code is in the object header, the one part of a listener that can be read from here.
-            prefetcher.consumeValue(
-                    requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
+    /** Ends this request, and returns its waiters as a list that {@link Waiter#unlinkNext} consumes. */
+    @Nullable
+    Waiter endRequest() {
+        if (state != State.ENDED) {
+            state = State.ENDED;
+            pod.removeRequest(this);
+        }
+        return detachWaiters();
+    }
+
+    /** Ends this request and passes its waiters to {@code receiver}. */
+    void endRequest(Consumer<Waiter> receiver) {
+        for (Waiter waiter = endRequest(), next; waiter != null; waiter = next) {
+            next = waiter.unlinkNext();
+            receiver.accept(waiter);
+        }
+    }
+
+    /** Passes the waiters that {@code filter} accepts to {@code receiver}, and ends a queued request that has none left. */
+    void removeWaiters(Predicate<Waiter> filter, Consumer<Waiter> receiver) {
+        for (Waiter waiter = detachWaiters(), next; waiter != null; waiter = next) {
+            next = waiter.unlinkNext();
+            if (filter.test(waiter)) {
+                receiver.accept(waiter);
+            } else {
+                addWaiter(waiter);
+            }
+        }
+        if (firstWaiter == null && state == State.QUEUED) {
+            endRequest();
+        }
+    }
+
+    void forEachWaiter(Consumer<Waiter> action) {
+        for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.next) {
+            action.accept(waiter);
         }
     }
 
@@ -127,33 +188,6 @@ final class PodRequest {
         return MILLISECONDS.toNanos(minTimeoutMs);
     }
 
-    void forEachWaiter(Consumer<Waiter> action) {
-        for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.next) {
-            action.accept(waiter);
-        }
-    }
-
-    /** Removes the waiters that {@code filter} accepts and passes each to {@code receiver}. */
-    void removeWaiters(Predicate<Waiter> filter, Consumer<Waiter> receiver) {
-        Waiter waiter = firstWaiter;
-        firstWaiter = null;
-        minTimeoutMs = Integer.MAX_VALUE;
-        while (waiter != null) {
-            Waiter next = waiter.next;
-            waiter.next = null;
-            if (filter.test(waiter)) {
-                receiver.accept(waiter);
-            } else {
-                addWaiter(waiter);
-            }
-            waiter = next;
-        }
-    }
-
-    void removeAllWaiters(Consumer<Waiter> receiver) {
-        removeWaiters(waiter -> true, receiver);
-    }
-
     /** Returns whether a session that is still open waits for this request. */
     boolean isNeeded() {
         for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.next) {
@@ -162,5 +196,31 @@ final class PodRequest {
             }
         }
         return hedgedRequest != null && hedgedRequest.isNeeded();
+    }
+
+    /** Returns whether the session of a waiter has got another credential since the request was made. */
+    boolean hasOutdatedCredential() {
+        for (Waiter waiter = firstWaiter; credential != null && waiter != null; waiter = waiter.next) {
+            if (!requireNonNull(waiter.requester.credential).scope().equals(scope)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void prefetchWaiter(Prefetcher prefetcher) {
+        if (firstWaiter != null) {
+            Requester requester = firstWaiter.requester;
+            // The identity hash code is in the object header, the one part of a listener that can be read from here.
+            prefetcher.consumeValue(
+                    requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
+        }
+    }
+
+    private @Nullable Waiter detachWaiters() {
+        Waiter first = firstWaiter;
+        firstWaiter = null;
+        minTimeoutMs = Integer.MAX_VALUE;
+        return first;
     }
 }

@@ -1,126 +1,121 @@
 package io.ltq.fetch.schedule;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.cache.ResponseCache;
-import io.ltq.fetch.cache.ResponseInterpreter;
-import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
-import io.ltq.fetch.pod.PodLocation;
+import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns waiters into requests for one event loop's pods, runs their timers, and holds the parts that share those pods' state.
+ * Turns waiters into requests for one event loop's pods, and runs their timers. It assembles the parts of this package,
+ * each of which calls only those that are constructed before it.
  *
  * <p>Invariant: every pod in the table is due on the timing wheel no later than its next timeout, free permit or
  * review. Confined to its event loop, which updates the clock before it calls.
  */
 public final class PodScheduler {
-    final SchedulerHost host;
-    final RunningClock clock;
-    final FetchCounters counters;
-    final TimingWheel wheel = new TimingWheel();
-    final PodTable pods;
-    final ResponseInterpreter interpreter = new ResponseInterpreter();
-    final RetryPolicy retries = new RetryPolicy(this);
-    final StorageDiscovery discovery = new StorageDiscovery(this);
-    final CacheRefresher refresher = new CacheRefresher(this);
-    final WaiterOutcomes outcomes;
-    final RequestCoalescer coalescer;
-    final StragglerMonitor stragglers;
-    final RequestDispatcher dispatcher;
-    private final PermitReserve reserve;
-    private final SendAuthority authority;
-    private final WaiterPrefetcher prefetcher;
+    private final SchedulerHost host;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+    private final ResponseCache cache;
+    private final TimingWheel wheel = new TimingWheel();
+    private final DemandMeter demand = new DemandMeter();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final PodTable pods;
+    private final WaiterOutcomes outcomes;
+    private final CacheRefresher refresher;
+    private final RequestCoalescer coalescer;
+    private final StorageDiscovery discovery;
+    private final PauseKeeper pauses;
+    private final StragglerMonitor stragglers;
+    private final RequestDispatcher dispatcher;
 
     public PodScheduler(
             SchedulerHost host,
             SendAuthority authority,
-            ResponseCache cache,
+            CacheBudget cacheBudget,
             RunningClock clock,
             FetchCounters counters,
             Duration hedgeDelay) {
         this.host = host;
-        this.authority = authority;
         this.clock = clock;
         this.counters = counters;
-        pods = new PodTable(wheel, authority.getMaxInTransitCount());
-        reserve = new PermitReserve(clock);
-        dispatcher = new RequestDispatcher(this, clock, authority, reserve);
+        cache = new ResponseCache(cacheBudget, clock);
+        pods = new PodTable(wheel, authority);
         outcomes = new WaiterOutcomes(host, clock, counters);
-        UrlHistory history = new UrlHistory(clock);
-        coalescer = new RequestCoalescer(this, clock, cache, history);
-        prefetcher = new WaiterPrefetcher(pods, history);
-        stragglers = new StragglerMonitor(this, hedgeDelay);
+        refresher = new CacheRefresher(host, clock, counters, demand);
+        coalescer = new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache);
+        discovery = new StorageDiscovery(host, clock, pods, outcomes);
+        pauses = new PauseKeeper(clock, wheel, outcomes);
+        stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
+        RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers);
+        PodExchange.Handlers handlers = new PodExchange.Handlers(
+                new WriteGate(host, authority, clock, counters, wheel, discovery, outcomes),
+                stragglers,
+                new ResponseHandler(counters, retries, discovery, coalescer));
+        dispatcher = new RequestDispatcher(host, authority, clock, wheel, outcomes, handlers);
     }
 
-    /** Makes the following calls of {@link #submitWaiter} for {@code waiters} faster. */
+    /**
+     * Loads what {@link #submitWaiter} reads for {@code waiters}, so that the cache misses overlap. The shorter a loop, the
+     * more of them are in flight. See journal/owner-cost.md.
+     */
     public void prefetchWaiters(List<Waiter> waiters) {
-        prefetcher.prefetchWaiters(waiters);
+        for (Waiter waiter : waiters) {
+            prefetcher.consumeValue(
+                    waiter.url.text().length() + waiter.location.podKey().length());
+        }
+        for (Waiter waiter : waiters) {
+            prefetcher.consumeValue(waiter.requester.context.fetchTimeoutMs() + waiter.scope.hashCode());
+        }
+        for (Waiter waiter : waiters) {
+            coalescer.prefetchHints(waiter.url, prefetcher);
+        }
+        for (Waiter waiter : waiters) {
+            Pod pod = pods.findPod(waiter.location.podKey());
+            if (pod != null) {
+                pod.prefetchState(prefetcher);
+            }
+        }
+        for (Waiter waiter : waiters) {
+            if (waiter.credential != null && waiter.credential.bearerToken() != null) {
+                waiter.credential.bearerToken().prefetchValue(prefetcher);
+            }
+        }
     }
 
     public void submitWaiter(Waiter waiter) {
-        CompletableFuture<AccessToken> pendingToken = waiter.pendingToken;
-        waiter.pendingToken = null;
-        // A token must stay with the credential whose scope its response gets.
-        if (pendingToken == null) {
-            waiter.updateCredential();
-        }
-        Credential credential = waiter.credential;
+        CompletableFuture<AccessToken> pendingToken = waiter.takePendingToken();
         if (waiter.requester.isClosed()) {
             outcomes.discardWaiter(waiter);
-        } else if (waiter.location.rules().blocked()) {
-            outcomes.completeWaiter(
-                    waiter,
-                    new FetchResult.Missed(
-                            Reason.BLOCKED_ADDRESS, 0, waiter.location.rules().describeBlock()));
-        } else if (credential == null) {
-            admitWaiter(waiter, null);
-        } else if (credential.bearerToken() != null) {
-            admitWaiter(waiter, credential.bearerToken());
-        } else if (pendingToken != null) {
-            submitWithToken(waiter, pendingToken);
-        } else {
-            submitWithToken(
-                    waiter,
-                    credential.requestToken(waiter.url, waiter.requester.context.user(), waiter.requester::isClosed));
+            return;
         }
-    }
-
-    /** Handles the timeouts, free permits and reviews that are due. */
-    public void runTimers() {
-        wheel.runDuePods(clock.getNanos(), this::servicePod);
-        pods.advanceDemandWindow(clock.getNanos());
-        refresher.refreshDueDocuments();
-    }
-
-    /** Returns whether this scheduler holds the permits of the pod {@code podKey}. */
-    public boolean containsPod(String podKey) {
-        return pods.containsPod(podKey);
-    }
-
-    public int getDemandPerSecond() {
-        return pods.getDemandPerSecond();
-    }
-
-    /** Thread-safe. */
-    public List<PodLoad> getHottestPods() {
-        return pods.getHottestPods();
-    }
-
-    int getPermitCount(int shard) {
-        return authority.getPermitCount(shard, clock.getMonotonicNanos());
-    }
-
-    private void submitWithToken(Waiter waiter, CompletableFuture<AccessToken> token) {
+        OriginRules rules = waiter.location.rules();
+        if (rules.blocked()) {
+            outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0, rules.describeBlock()));
+            return;
+        }
+        Credential credential = waiter.credential;
+        if (credential == null || credential.bearerToken() != null || waiter.acceptsAnonymousCopy) {
+            admitWaiter(waiter, credential == null ? null : credential.bearerToken());
+            return;
+        }
+        CompletableFuture<AccessToken> token = pendingToken != null
+                ? pendingToken
+                : credential.requestToken(waiter.url, waiter.requester.context.user(), waiter.requester::isClosed);
         if (!token.isDone()) {
             waiter.pendingToken = token;
             token.whenComplete((issued, error) -> host.resubmitWaiter(waiter));
@@ -132,31 +127,79 @@ public final class PodScheduler {
         }
     }
 
+    /** Handles the timeouts, free permits and reviews that are due. */
+    public void runTimers() {
+        wheel.runDuePods(clock.getNanos(), this::servicePod);
+        demand.advanceTime(clock.getNanos());
+        refresher.refreshDueDocuments();
+        cache.evictResponses();
+    }
+
+    /** Returns whether this scheduler holds the permits of the pod {@code podKey}. */
+    public boolean containsPod(String podKey) {
+        return pods.findPod(podKey) != null;
+    }
+
+    public int getDemandPerSecond() {
+        return demand.getDemandPerSecond();
+    }
+
+    /** Thread-safe. */
+    public List<PodLoad> getHottestPods() {
+        return demand.getHottestPods();
+    }
+
     private void admitWaiter(Waiter waiter, @Nullable AccessToken token) {
-        PodLocation location = waiter.location;
-        Pod pod = location.matchedPattern()
-                ? pods.getOrCreatePod(location.podKey(), location.shard())
-                : discovery.getOrCreatePod(waiter.url, location);
-        pods.recordDemand(pod);
-        reserve.recordDemand(pod, waiter);
-        PodRequest request = coalescer.attachWaiter(pod, waiter, token);
-        if (request != null) {
-            dispatcher.submitRequest(request, waiter);
+        Pod pod = waiter.location.matchedPattern()
+                ? pods.getOrCreatePod(waiter.location.podKey(), waiter.location)
+                : discovery.getOrCreatePod(waiter.url, waiter.location);
+        // The waiter's own location and pod key thus die young.
+        waiter.location = pod.location;
+        waiter.joinedAtNanos = clock.getMonotonicNanos();
+        demand.recordDemand(pod);
+        dispatcher.recordDemand(pod, waiter);
+        if (coalescer.tryServeStored(waiter)) {
+            return;
+        }
+        if (pauses.isPaused(pod, waiter.scope)) {
+            pauses.holdWaiter(pod, waiter);
+        } else if (coalescer.prefersAnonymous(pod, waiter)) {
+            attachWaiter(pod, waiter, null);
+        } else if (waiter.acceptsAnonymousCopy) {
+            outcomes.skipWaiter(waiter, Reason.POD_RATE_LIMIT);
+        } else {
+            attachWaiter(pod, waiter, token);
+        }
+    }
+
+    private void attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
+        PodRequest joined =
+                coalescer.joinRequest(pod, waiter, token == null ? CredentialScope.ANONYMOUS : waiter.scope);
+        if (joined == null) {
+            dispatcher.submitRequest(coalescer.createRequest(pod, waiter, token), waiter);
+        } else if (joined.state == PodRequest.State.QUEUED) {
+            dispatcher.requeueRequest(joined, waiter);
+        } else if (waiter.getTimeoutNanos() == joined.getMinTimeoutNanos()) {
+            pod.listExchanges().forEach(stragglers::scheduleCheck);
         }
     }
 
     private void servicePod(Pod pod) {
-        long nowNanos = clock.getNanos();
-        if (!pod.openExchanges.isEmpty()) {
-            stragglers.checkExchanges(pod, nowNanos);
-        }
+        stragglers.checkExchanges(pod, this::sendHedge);
+        pauses.releaseWaiters(pod);
         if (pod.queue != null) {
             dispatcher.serviceQueue(pod, pod.queue);
         }
-        if (pod.isUnused(nowNanos)) {
+        if (pod.isUnused(clock.getNanos())) {
             pods.removePod(pod);
         } else {
-            wheel.schedulePod(pod, nowNanos + PermitLimiter.RELEASE_DELAY_NANOS);
+            wheel.schedulePod(pod);
+        }
+    }
+
+    private void sendHedge(PodRequest request) {
+        if (dispatcher.trySendHedge(request)) {
+            counters.addCount(FetchCounter.HEDGES, 1);
         }
     }
 }

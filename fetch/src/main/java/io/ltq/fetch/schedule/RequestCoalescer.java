@@ -1,10 +1,14 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ltq.api.Reason;
+import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.cache.ResponseCache;
@@ -12,61 +16,118 @@ import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.cache.UrlHistory.Visibility;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.PodRequest.State;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a waiter from the cache or from an open request where the sharing rules allow, and otherwise decides which
- * request to make for it. Joining a request is a prediction; {@link PodResponse#canServe} has the last word.
+ * request to make for it. Joining a request is a prediction; {@link PodResponse#canServe} has the last word. Confined to
+ * the scheduler's event loop.
  */
 final class RequestCoalescer {
     /** With this many other credentials waiting for one URL, the next waiter tries it anonymously for all of them. */
     private static final int ANONYMOUS_ATTEMPT_THRESHOLD = 2;
 
     private static final long CONTENTION_NANOS = MILLISECONDS.toNanos(UrlHistory.REPETITION_WINDOW_MS);
+
     /** Below this demand per second, storing responses that nobody reads again costs too little to avoid. */
     private static final int SELECTIVE_CACHING_DEMAND = 3000;
 
-    private final PodScheduler scheduler;
     private final RunningClock clock;
+    private final FetchCounters counters;
+    private final DemandMeter demand;
+    private final WaiterOutcomes outcomes;
+    private final CacheRefresher refresher;
     private final ResponseCache cache;
     private final UrlHistory history;
 
-    RequestCoalescer(PodScheduler scheduler, RunningClock clock, ResponseCache cache, UrlHistory history) {
-        this.scheduler = scheduler;
+    RequestCoalescer(
+            RunningClock clock,
+            FetchCounters counters,
+            DemandMeter demand,
+            WaiterOutcomes outcomes,
+            CacheRefresher refresher,
+            ResponseCache cache) {
         this.clock = clock;
+        this.counters = counters;
+        this.demand = demand;
+        this.outcomes = outcomes;
+        this.refresher = refresher;
         this.cache = cache;
-        this.history = history;
+        history = new UrlHistory(clock);
     }
 
-    /** Returns the new request that {@code waiter} needs, if any. {@code token} is null for an anonymous waiter. */
+    void prefetchHints(DocumentUrl url, Prefetcher prefetcher) {
+        history.prefetchSlot(url, prefetcher);
+        cache.prefetchSlot(url, prefetcher);
+    }
+
+    /** Completes {@code waiter} with a stored response if there is one that may serve it, and returns whether there is. */
+    boolean tryServeStored(Waiter waiter) {
+        return (!waiter.scope.isAnonymous() && tryServeStored(waiter, waiter.scope))
+                || tryServeStored(waiter, CredentialScope.ANONYMOUS);
+    }
+
+    /**
+     * Returns whether {@code waiter} should be served by an anonymous request. For a waiter that accepts an anonymous copy,
+     * false means that none is to be expected.
+     */
+    boolean prefersAnonymous(Pod pod, Waiter waiter) {
+        if (waiter.scope.isAnonymous()) {
+            return true;
+        }
+        int requestCount = 0;
+        for (PodRequest open = pod.findFirstRequest(waiter.url); open != null; open = pod.findNextRequest(open)) {
+            if (open.scope.equals(waiter.scope) && !waiter.acceptsAnonymousCopy && canJoin(open, waiter)) {
+                return false;
+            }
+            requestCount += open.shared ? ANONYMOUS_ATTEMPT_THRESHOLD : 1;
+        }
+        boolean isContended = requestCount >= ANONYMOUS_ATTEMPT_THRESHOLD;
+        Visibility visibility = history.getVisibility(waiter.url);
+        if (visibility == Visibility.UNKNOWN) {
+            PodResponse stored = findStored(waiter, CredentialScope.ANONYMOUS);
+            if (waiter.acceptsAnonymousCopy) {
+                return (stored != null && stored.isAnonymousDocument())
+                        || findJoinable(pod, waiter, CredentialScope.ANONYMOUS) != null;
+            }
+            return !waiter.requiresCredential && (isContended || (stored != null && stored.canStandIn()));
+        }
+        if (visibility != Visibility.SHARED && isContended && history.tryBeginRecheck(waiter.url)) {
+            // It will probably fail again, so no query waits for it.
+            outcomes.resubmitWaiter(Waiter.createInternal(
+                    waiter.url, waiter.locator, FetchPriority.NEAR_SEED, clock, (requestId, result) -> {}));
+        }
+        return waiter.acceptsAnonymousCopy
+                ? visibility != Visibility.RESTRICTED
+                : visibility == Visibility.SHARED && !waiter.requiresCredential;
+    }
+
+    /** Adds {@code waiter} to an open request of {@code scope} that can serve it, if there is one, and returns that. */
     @Nullable
-    PodRequest attachWaiter(Pod pod, Waiter waiter, @Nullable AccessToken token) {
-        waiter.joinedAtNanos = clock.getMonotonicNanos();
-        PodResponse storedAnonymous =
-                waiter.keepsFresh || pod.hasStoredResponse || history.wasStored(waiter.url, CredentialScope.ANONYMOUS)
-                        ? cache.findResponse(waiter.url, CredentialScope.ANONYMOUS, waiter.location.rules())
-                        : null;
-        PodResponse storedOwn = token != null && history.wasStored(waiter.url, waiter.scope)
-                ? cache.findResponse(waiter.url, waiter.scope, waiter.location.rules())
-                : null;
-        if (tryServeStored(waiter, storedOwn) || tryServeStored(waiter, storedAnonymous)) {
-            return null;
+    PodRequest joinRequest(Pod pod, Waiter waiter, CredentialScope scope) {
+        PodRequest joined = findJoinable(pod, waiter, scope);
+        if (joined != null) {
+            joined.addWaiter(waiter);
+            counters.addCount(FetchCounter.COALESCED, 1);
+            if (scope.isAnonymous() && !waiter.hasUser(joined.user)) {
+                pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
+            }
         }
-        PodRequest first = pod.findFirstRequest(waiter.url);
-        if (token != null && tryJoin(first, pod, waiter, waiter.scope)) {
-            return null;
-        }
-        boolean anonymous = token == null || shouldAttemptAnonymously(waiter, first, storedAnonymous);
-        if (anonymous && tryJoin(first, pod, waiter, CredentialScope.ANONYMOUS)) {
-            return null;
-        }
-        PodRequest request =
-                new PodRequest(pod, waiter, anonymous ? null : token, anonymous ? storedAnonymous : storedOwn);
-        if (anonymous) {
-            classifyAnonymousRequest(request, first);
+        return joined;
+    }
+
+    /** Creates a request for {@code waiter}; an anonymous one if {@code token} is null. */
+    PodRequest createRequest(Pod pod, Waiter waiter, @Nullable AccessToken token) {
+        PodResponse stored = findStored(waiter, token == null ? CredentialScope.ANONYMOUS : waiter.scope);
+        boolean revalidates = stored != null
+                && stored.canRevalidate(waiter.requester.context, clock.getMonotonicNanos())
+                && stored.findValidator() != null;
+        PodRequest request = new PodRequest(pod, waiter, token, revalidates ? stored : null);
+        request.replacesStored = stored != null;
+        if (token == null) {
+            classifyAnonymousRequest(request);
         }
         request.addWaiter(waiter);
         pod.addRequest(request);
@@ -76,56 +137,51 @@ final class RequestCoalescer {
     /** Ends {@code request}, and serves every waiter for its URL that may use {@code response}. */
     void publishResponse(PodRequest request, PodResponse response) {
         boolean conclusive = !(response.result() instanceof FetchResult.Missed);
-        boolean stored = conclusive && updateCache(request, response);
-        history.recordResponse(request.url, response, stored);
-        PodRequest other = removeRequest(request);
-        request.removeAllWaiters(waiter -> {
+        if (conclusive) {
+            updateCache(request, response);
+        }
+        history.recordResponse(request.url, response);
+        for (Waiter waiter = request.endRequest(), next; waiter != null; waiter = next) {
+            next = waiter.unlinkNext();
             if (canServe(response, waiter)) {
                 serveWaiter(waiter, response);
+            } else if (waiter.acceptsAnonymousCopy && !response.isAnonymousDocument()) {
+                outcomes.skipWaiter(waiter, Reason.POD_RATE_LIMIT);
             } else {
                 waiter.requiresCredential |= !response.scope().equals(waiter.scope) && !response.canStandIn();
-                scheduler.outcomes.resubmitWaiter(waiter);
+                outcomes.resubmitWaiter(waiter);
             }
-        });
-        while (conclusive && other != null) {
-            PodRequest next = other.nextForUrl;
-            removeWaiters(other, waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
-            other = next;
         }
-    }
-
-    /** Removes waiters as {@link PodRequest#removeWaiters} does, and ends a queued request that has none left. */
-    void removeWaiters(PodRequest request, Predicate<Waiter> filter, Consumer<Waiter> receiver) {
-        request.removeWaiters(filter, receiver);
-        if (!request.hasWaiters() && request.state == State.QUEUED) {
-            removeRequest(request);
+        Pod pod = request.pod;
+        for (PodRequest other = conclusive ? pod.findFirstRequest(request.url) : null, next;
+                other != null;
+                other = next) {
+            next = pod.findNextRequest(other);
+            other.removeWaiters(waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
         }
-    }
-
-    /** Ends {@code request} without a response and passes its waiters to {@code receiver}. */
-    void endRequest(PodRequest request, Consumer<Waiter> receiver) {
-        removeRequest(request);
-        request.removeAllWaiters(receiver);
-    }
-
-    /** Returns the first of the other open requests for the same URL. */
-    private @Nullable PodRequest removeRequest(PodRequest request) {
-        request.state = State.ENDED;
-        return request.pod.removeRequest(request);
     }
 
     private boolean canServe(PodResponse response, Waiter waiter) {
-        return response.canServe(waiter.scope, waiter.requester.context, clock.getMonotonicNanos());
+        CredentialScope scope = waiter.acceptsAnonymousCopy && response.isAnonymousDocument()
+                ? CredentialScope.ANONYMOUS
+                : waiter.scope;
+        return response.canServe(scope, waiter.requester.context, clock.getMonotonicNanos());
     }
 
     private void serveWaiter(Waiter waiter, PodResponse response) {
         if (waiter.priority.isNearSeed()) {
-            scheduler.refresher.recordUse(waiter, response);
+            refresher.recordUse(waiter, response);
         }
-        scheduler.outcomes.completeWaiter(waiter, response.result());
+        if (waiter.acceptsAnonymousCopy && !response.scope().equals(waiter.scope) && !response.canStandIn()) {
+            counters.addCount(FetchCounter.ANONYMOUS_COPIES, 1);
+            outcomes.completeWaiter(waiter, ((FetchResult.Fetched) response.result()).asAnonymousCopy());
+        } else {
+            outcomes.completeWaiter(waiter, response.result());
+        }
     }
 
-    private boolean tryServeStored(Waiter waiter, @Nullable PodResponse stored) {
+    private boolean tryServeStored(Waiter waiter, CredentialScope scope) {
+        PodResponse stored = findStored(waiter, scope);
         if (stored == null) {
             return false;
         }
@@ -133,84 +189,63 @@ final class RequestCoalescer {
         if (!canServe(stored, waiter)) {
             return false;
         }
-        scheduler.counters.addCount(FetchCounter.CACHE_HITS, 1);
+        counters.addCount(FetchCounter.CACHE_HITS, 1);
         serveWaiter(waiter, stored);
         return true;
     }
 
-    /** Joins the oldest request of {@code scope} that was not sent before the waiter's query was accepted. */
-    private boolean tryJoin(@Nullable PodRequest first, Pod pod, Waiter waiter, CredentialScope scope) {
-        PodRequest joined = null;
-        for (PodRequest request = first; request != null; request = request.nextForUrl) {
-            boolean fresh = request.state != State.SENT
-                    || request.sentAtNanos - waiter.requester.context.acceptedAtNanos() >= 0;
-            fresh &= request.revalidated == null
-                    || request.revalidated.canRevalidate(waiter.requester.context, clock.getMonotonicNanos());
-            if (fresh && request.pod.equals(pod) && request.scope.equals(scope)) {
-                joined = request;
-            }
-        }
-        if (joined == null) {
-            return false;
-        }
-        joined.addWaiter(waiter);
-        scheduler.counters.addCount(FetchCounter.COALESCED, 1);
-        if (scope.isAnonymous() && !joined.user.equals(waiter.requester.context.user())) {
-            pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
-            if (joined.state == State.QUEUED && !joined.shared) {
-                requireNonNull(pod.queue).shareRequest(joined);
-            }
-        }
-        scheduler.dispatcher.onWaiterJoined(joined, waiter);
-        return true;
+    private @Nullable PodResponse findStored(Waiter waiter, CredentialScope scope) {
+        return cache.findResponse(waiter.url, scope, waiter.location.rules());
     }
 
-    private boolean shouldAttemptAnonymously(
-            Waiter waiter, @Nullable PodRequest first, @Nullable PodResponse storedAnonymous) {
-        Visibility visibility = waiter.requiresCredential ? Visibility.RESTRICTED : history.getVisibility(waiter.url);
-        if (visibility != Visibility.UNKNOWN) {
-            return visibility == Visibility.PUBLIC;
-        }
-        if (storedAnonymous != null && storedAnonymous.canStandIn()) {
-            return true;
-        }
-        int requestCount = 0;
-        for (PodRequest request = first; request != null; request = request.nextForUrl) {
-            if (request.shared || ++requestCount >= ANONYMOUS_ATTEMPT_THRESHOLD) {
-                return true;
+    /** Prefers the request that was sent first, because its response comes first. */
+    private @Nullable PodRequest findJoinable(Pod pod, Waiter waiter, CredentialScope scope) {
+        PodRequest best = null;
+        for (PodRequest open = pod.findFirstRequest(waiter.url); open != null; open = pod.findNextRequest(open)) {
+            if (open.scope.equals(scope) && canJoin(open, waiter) && (best == null || wasSentBefore(open, best))) {
+                best = open;
             }
         }
-        return false;
+        return best;
     }
 
-    private void classifyAnonymousRequest(PodRequest request, @Nullable PodRequest first) {
+    private boolean canJoin(PodRequest request, Waiter waiter) {
+        FetchContext context = waiter.requester.context;
+        return (request.state != State.SENT || request.sentAtNanos - context.acceptedAtNanos() >= 0)
+                && (request.revalidated == null
+                        || request.revalidated.canRevalidate(context, clock.getMonotonicNanos()));
+    }
+
+    private static boolean wasSentBefore(PodRequest request, PodRequest other) {
+        return request.state == State.SENT
+                && (other.state != State.SENT || request.sentAtNanos - other.sentAtNanos < 0);
+    }
+
+    private void classifyAnonymousRequest(PodRequest request) {
+        Pod pod = request.pod;
+        PodRequest first = pod.findFirstRequest(request.url);
         boolean repeated = history.getResponseAgeMillis(request.url) < UrlHistory.REPETITION_WINDOW_MS;
-        for (PodRequest other = first; other != null; other = other.nextForUrl) {
+        for (PodRequest other = first; other != null; other = pod.findNextRequest(other)) {
             if (other.scope.isAnonymous()) {
                 repeated = true;
-                request.pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
+                pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
             }
         }
-        request.paced = repeated && clock.getNanos() < request.pod.contendedUntilNanos;
+        request.paced = repeated && clock.getNanos() < pod.contendedUntilNanos;
         request.shared = request.paced || first != null;
     }
 
-    /** Returns whether {@code response} was stored. */
-    private boolean updateCache(PodRequest request, PodResponse response) {
+    private void updateCache(PodRequest request, PodResponse response) {
         boolean keptFresh = request.keepsFresh
                 && response.canStandIn()
                 && response.directives().lifetimeSeconds() > 0;
-        boolean admitted = response.directives().storable()
+        if (response.directives().storable()
                 && (keptFresh
                         || history.predictsReuse(request.url, response)
-                        || scheduler.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND);
-        if (admitted) {
+                        || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND)) {
             cache.storeResponse(request.url, response);
-            // Documents near seeds are always looked up, so the pod's other documents need not be.
-            request.pod.hasStoredResponse |= !keptFresh;
-        } else if (request.stored != null) {
+        } else if (request.replacesStored) {
             cache.removeResponse(request.url, request.scope);
         }
-        return admitted;
     }
 }

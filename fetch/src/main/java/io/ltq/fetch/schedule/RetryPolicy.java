@@ -7,6 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
@@ -16,10 +19,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** Decides which responses and failures lead to another request, and obeys a pod's request to pause. */
+/** Decides which responses and failures lead to another request, or to a pause. Confined to the scheduler's event loop. */
 final class RetryPolicy {
-    static final int TOO_MANY_REQUESTS = 429;
-
+    private static final int TOO_MANY_REQUESTS = 429;
     private static final int UNAUTHORIZED = 401;
     private static final int SERVICE_UNAVAILABLE = 503;
     private static final long DEFAULT_PAUSE_MS = 1000;
@@ -30,10 +32,23 @@ final class RetryPolicy {
     private static final Set<Failure.Kind> NETWORK_FAILURES = EnumSet.of(
             Failure.Kind.UNREACHABLE, Failure.Kind.PATH_FAILED, Failure.Kind.INTERRUPTED, Failure.Kind.REFUSED);
 
-    private final PodScheduler scheduler;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+    private final WaiterOutcomes outcomes;
+    private final PauseKeeper pauses;
+    private final StragglerMonitor stragglers;
 
-    RetryPolicy(PodScheduler scheduler) {
-        this.scheduler = scheduler;
+    RetryPolicy(
+            RunningClock clock,
+            FetchCounters counters,
+            WaiterOutcomes outcomes,
+            PauseKeeper pauses,
+            StragglerMonitor stragglers) {
+        this.clock = clock;
+        this.counters = counters;
+        this.outcomes = outcomes;
+        this.pauses = pauses;
+        this.stragglers = stragglers;
     }
 
     /** If {@code head} asks for the request to be repeated, ends it, retries its waiters and returns true. */
@@ -48,12 +63,11 @@ final class RetryPolicy {
                 || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null)) {
             long requestedMs = getRetryAfterMillis(head);
             long maxMs = status == TOO_MANY_REQUESTS ? MAX_RATE_LIMIT_PAUSE_MS : MAX_UNAVAILABLE_PAUSE_MS;
-            Pod pod = request.pod;
-            pod.pauseStatus = status;
-            pod.pausedUntilNanos = Math.max(
-                    pod.pausedUntilNanos,
-                    scheduler.clock.getNanos() + MILLISECONDS.toNanos(Math.min(requestedMs, maxMs)));
-            scheduler.counters.addCount(FetchCounter.PAUSES, 1);
+            pauses.startPause(
+                    request,
+                    status == TOO_MANY_REQUESTS ? Reason.POD_RATE_LIMIT : Reason.POD_UNAVAILABLE,
+                    MILLISECONDS.toNanos(Math.min(requestedMs, maxMs)));
+            counters.addCount(FetchCounter.PAUSES, 1);
             if (requestedMs <= maxMs) {
                 retryWaiters(request, Reason.HTTP_ERROR, status);
                 return true;
@@ -62,21 +76,20 @@ final class RetryPolicy {
         return false;
     }
 
-    void handleFailure(PodRequest request, Failure failure) {
+    void handleFailure(PodRequest request, Failure failure, boolean isAuthorized) {
         // A process without authority may itself be cut off from the network.
-        if (NETWORK_FAILURES.contains(failure.kind()) && scheduler.getPermitCount(request.location.shard()) == 0) {
-            scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+        if (NETWORK_FAILURES.contains(failure.kind()) && !isAuthorized) {
+            request.endRequest(outcomes::resubmitWaiter);
             return;
         }
         FetchResult result = new FetchResult.Missed(getReason(failure.kind()), failure.httpStatus(), failure.detail());
         switch (failure.kind()) {
-            case WITHDRAWN -> scheduler.coalescer.endRequest(request, scheduler.outcomes::resubmitWaiter);
+            case WITHDRAWN -> request.endRequest(outcomes::resubmitWaiter);
             case REFUSED, STALE_CONNECTION, INTERRUPTED ->
-                scheduler.coalescer.endRequest(request, waiter -> retryBystander(waiter, failure.kind(), result));
-            case PATH_FAILED ->
-                scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.retryWaiter(waiter, result));
+                request.endRequest(waiter -> retryBystander(waiter, failure.kind(), result));
+            case PATH_FAILED -> request.endRequest(waiter -> outcomes.retryWaiter(waiter, result));
             case UNREACHABLE -> {
-                scheduler.stragglers.recordUnreachable(request.pod);
+                stragglers.recordUnreachable(request.pod);
                 failWaiters(request, result);
             }
             case BLOCKED_ADDRESS, PROTOCOL_ERROR, TOO_LARGE -> failWaiters(request, result);
@@ -96,11 +109,11 @@ final class RetryPolicy {
     private void retryBystander(Waiter waiter, Failure.Kind kind, FetchResult finalResult) {
         waiter.requiresNewConnection = kind == Failure.Kind.STALE_CONNECTION;
         waiter.interruptionCount += kind == Failure.Kind.INTERRUPTED ? 1 : 0;
-        if (scheduler.clock.getMonotonicNanos() - waiter.requester.getDeadlineNanos() < 0) {
-            scheduler.counters.addCount(FetchCounter.RETRIES, 1);
-            scheduler.outcomes.resubmitWaiter(waiter);
+        if (clock.getMonotonicNanos() - waiter.requester.getDeadlineNanos() < 0) {
+            counters.addCount(FetchCounter.RETRIES, 1);
+            outcomes.resubmitWaiter(waiter);
         } else {
-            scheduler.outcomes.retryWaiter(waiter, finalResult);
+            outcomes.retryWaiter(waiter, finalResult);
         }
     }
 
@@ -117,18 +130,16 @@ final class RetryPolicy {
             return SECONDS.toMillis(seconds);
         }
         Date date = value == null ? null : DateFormatter.parseHttpDate(value);
-        return date == null
-                ? DEFAULT_PAUSE_MS
-                : Math.max(0, date.toInstant().toEpochMilli() - scheduler.clock.getEpochMillis());
+        return date == null ? DEFAULT_PAUSE_MS : Math.max(0, date.toInstant().toEpochMilli() - clock.getEpochMillis());
     }
 
     private void retryWaiters(PodRequest request, Reason finalReason, int status) {
-        FetchResult finalResult = new FetchResult.Missed(finalReason, status);
-        scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.retryWaiter(waiter, finalResult));
+        FetchResult finalResult = ResponseInterpreter.describeStatus(finalReason, status);
+        request.endRequest(waiter -> outcomes.retryWaiter(waiter, finalResult));
     }
 
     private void failWaiters(PodRequest request, FetchResult result) {
-        scheduler.counters.addCount(FetchCounter.FAILURES, 1);
-        scheduler.coalescer.endRequest(request, waiter -> scheduler.outcomes.completeWaiter(waiter, result));
+        counters.addCount(FetchCounter.FAILURES, 1);
+        request.endRequest(waiter -> outcomes.completeWaiter(waiter, result));
     }
 }

@@ -2,10 +2,10 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -33,21 +33,25 @@ final class StorageDiscovery {
 
     private static final int MAX_ROOT_COUNT = 50_000;
     private static final int MAX_ROOT_LENGTH = 512;
-    private static final int PROBE_TIMEOUT_MS = 3000;
-    private static final int PROBE_MAX_AGE_SECONDS = 60;
 
-    private final PodScheduler scheduler;
+    private final SchedulerHost host;
+    private final RunningClock clock;
+    private final PodTable pods;
+    private final WaiterOutcomes outcomes;
     /** Pod keys, least recently used first. */
     private final ObjectLinkedOpenHashSet<String> roots = new ObjectLinkedOpenHashSet<>();
 
-    StorageDiscovery(PodScheduler scheduler) {
-        this.scheduler = scheduler;
+    StorageDiscovery(SchedulerHost host, RunningClock clock, PodTable pods, WaiterOutcomes outcomes) {
+        this.host = host;
+        this.clock = clock;
+        this.pods = pods;
+        this.outcomes = outcomes;
     }
 
     /** Returns the pod of a URL that matches no pod pattern. */
     Pod getOrCreatePod(DocumentUrl url, PodLocation location) {
         String root = findRoot(url);
-        Pod pod = scheduler.pods.getOrCreatePod(root == null ? location.podKey() : root, location.shard());
+        Pod pod = pods.getOrCreatePod(root == null ? location.podKey() : root, location);
         if (root == null && pod.undiscovered == null) {
             pod.undiscovered = new UndiscoveredOrigin();
         }
@@ -93,7 +97,7 @@ final class StorageDiscovery {
     /** A pod in use counts as a root even if it was evicted from {@link #roots}, so that it never has two limiters. */
     private @Nullable String findRoot(DocumentUrl url) {
         for (String prefix : listPrefixKeys(url)) {
-            if (roots.contains(prefix) || scheduler.pods.containsPod(prefix)) {
+            if (roots.contains(prefix) || pods.findPod(prefix) != null) {
                 roots.addAndMoveToLast(prefix);
                 return prefix;
             }
@@ -116,18 +120,15 @@ final class StorageDiscovery {
         if (roots.size() > MAX_ROOT_COUNT) {
             roots.removeFirst();
         }
-        Pod pod = scheduler.pods.getOrCreatePod(key, originPod.shard);
-        pod.pausedUntilNanos = originPod.pausedUntilNanos;
-        pod.pauseStatus = originPod.pauseStatus;
+        Pod pod = pods.getOrCreatePod(key, request.location);
+        PauseKeeper.inheritPauses(pod, originPod);
         UndiscoveredOrigin undiscovered = requireNonNull(originPod.undiscovered);
         undiscovered.probedUrls.clear();
         undiscovered.chargeRequests(url -> key.equals(findRoot(url)), pod.limiter);
-        if (originPod.queue != null) {
-            for (PodRequest queued : originPod.queue.listRequests()) {
-                // A request whose URL spells the root otherwise moves when its turn comes.
-                if (queued.url.text().regionMatches(true, 0, key, 0, key.length()) && belongsToOtherPod(queued)) {
-                    scheduler.coalescer.endRequest(queued, scheduler.outcomes::resubmitWaiter);
-                }
+        for (PodRequest queued : originPod.listQueuedRequests()) {
+            // A request whose URL spells the root otherwise moves when its turn comes.
+            if (queued.url.text().regionMatches(true, 0, key, 0, key.length()) && belongsToOtherPod(queued)) {
+                queued.endRequest(outcomes::resubmitWaiter);
             }
         }
     }
@@ -150,23 +151,20 @@ final class StorageDiscovery {
     private boolean sendProbe(PodRequest cause, String iri, FetchListener listener) {
         Set<String> probedUrls = requireNonNull(cause.pod.undiscovered).probedUrls;
         DocumentUrl url = DocumentUrl.parse(iri);
-        if (!cause.pod.hasQueuedRequests()
+        if (cause.pod.queue == null
+                || cause.pod.queue.isEmpty()
                 || url == null
                 || !cause.locator.locatePod(url).equals(cause.location)
                 || probedUrls.size() >= MAX_UNSUCCESSFUL_PROBES
                 || !probedUrls.add(iri)) {
             return false;
         }
-        long nowNanos = scheduler.clock.getMonotonicNanos();
-        FetchContext context = new FetchContext(
-                "storage discovery", null, nowNanos, nowNanos, PROBE_TIMEOUT_MS, PROBE_MAX_AGE_SECONDS);
         FetchListener unlessRelocated = (requestId, result) -> {
-            if (cause.locator.equals(scheduler.host.getLocator())) {
+            if (cause.locator.equals(host.getLocator())) {
                 listener.onResult(requestId, result);
             }
         };
-        scheduler.host.resubmitWaiter(new Waiter(
-                new Requester(context, null, unlessRelocated, null), 0, url, cause.locator, FetchPriority.NORMAL));
+        host.resubmitWaiter(Waiter.createInternal(url, cause.locator, FetchPriority.NEAR_SEED, clock, unlessRelocated));
         return true;
     }
 

@@ -1,46 +1,64 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.http.Exchange;
 import java.time.Duration;
+import java.util.function.Consumer;
 
-/** Applies fetch timeouts to sent requests, detects pods that have stopped answering, and hedges slow requests. */
+/**
+ * Applies fetch timeouts to requests, detects pods that have stopped answering, and picks the requests to hedge.
+ * Confined to the scheduler's event loop.
+ */
 final class StragglerMonitor {
     /** A request without waiters stays open this long: cancelling costs an HTTP/1.1 connection, and delays the permit. */
-    private static final long ABANDON_NANOS = SECONDS.toNanos(3);
+    private static final long ABANDON_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_FETCH_TIMEOUT_MS);
+
     /** One document that hangs says little about the others of its pod. */
-    private static final int UNAVAILABLE_TIMEOUT_COUNT = 3;
+    private static final int UNAVAILABLE_FAILURE_COUNT = 3;
+
     /** Until the permits of the requests that timed out are free again. */
     private static final long UNAVAILABLE_NANOS =
             SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
+
     /** Longer than the interval between two reports of an unread request. */
     private static final long UNREAD_UNAVAILABLE_NANOS = MILLISECONDS.toNanos(300);
-    /** A hedge leaves this many permits for the documents that the slow one links to. */
-    private static final int HEDGE_RESERVE_PERMITS = 4;
+
     /** A request whose timeout awaits a probe is checked again after this fraction of the time since it was due. */
     private static final int RECHECK_DIVISOR = 8;
 
-    private static final FetchResult TIMEOUT = new FetchResult.Missed(Reason.TIMEOUT, 0);
-
-    private final PodScheduler scheduler;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+    private final TimingWheel wheel;
+    private final WaiterOutcomes outcomes;
     private final long hedgeDelayNanos;
 
-    StragglerMonitor(PodScheduler scheduler, Duration hedgeDelay) {
-        this.scheduler = scheduler;
+    StragglerMonitor(
+            RunningClock clock,
+            FetchCounters counters,
+            TimingWheel wheel,
+            WaiterOutcomes outcomes,
+            Duration hedgeDelay) {
+        this.clock = clock;
+        this.counters = counters;
+        this.wheel = wheel;
+        this.outcomes = outcomes;
         hedgeDelayNanos = hedgeDelay.toNanos();
     }
 
     /** Returns whether {@code pod} has never responded, and is marked unavailable if its open requests time out. */
     static boolean mayBecomeUnavailable(Pod pod) {
-        return pod.lastResponseNanos == 0
-                && !pod.openExchanges.isEmpty()
-                && pod.openExchanges.size() + pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT;
+        int openCount = pod.lastResponseNanos == 0 ? pod.listExchanges().size() : 0;
+        return openCount > 0
+                && openCount + (pod.silence == null ? 0 : pod.silence.failureCount) >= UNAVAILABLE_FAILURE_COUNT;
     }
 
     /** Makes the pod of {@code exchange} due by its next timeout or hedge. */
@@ -49,16 +67,15 @@ final class StragglerMonitor {
         long delayNanos = request.hasWaiters() ? request.getMinTimeoutNanos() : ABANDON_NANOS;
         long dueNanos =
                 exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos);
-        long nowNanos = scheduler.clock.getNanos();
-        scheduler.wheel.schedulePod(
-                request.pod, Math.max(dueNanos, nowNanos + (nowNanos - dueNanos) / RECHECK_DIVISOR));
+        long nowNanos = clock.getNanos();
+        wheel.schedulePod(request.pod, Math.max(dueNanos, nowNanos + (nowNanos - dueNanos) / RECHECK_DIVISOR));
     }
 
-    void checkExchanges(Pod pod, long nowNanos) {
-        // Cancelling one exchange can reset a connection and so end others.
-        for (PodExchange exchange : pod.openExchanges.toArray(new PodExchange[0])) {
-            if (!exchange.isReceived()) {
-                checkExchange(exchange, nowNanos);
+    /** Applies the timeouts that are due, and passes each request that is due for a hedge to {@code hedgeSender}. */
+    void checkExchanges(Pod pod, Consumer<PodRequest> hedgeSender) {
+        for (PodExchange exchange : pod.listExchanges()) {
+            if (!requireNonNull(exchange.handle).isReceived()) {
+                checkExchange(exchange, exchange.handle, hedgeSender);
             }
         }
     }
@@ -68,82 +85,101 @@ final class StragglerMonitor {
         if (!request.hasWaiters() || silenceNanos < request.getMinTimeoutNanos()) {
             return;
         }
-        long nowNanos = scheduler.clock.getMonotonicNanos();
+        long nowNanos = clock.getMonotonicNanos();
         request.removeWaiters(
-                waiter -> Math.min(silenceNanos, nowNanos - waiter.joinedAtNanos)
-                        >= MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs()),
+                waiter -> Math.min(silenceNanos, nowNanos - waiter.joinedAtNanos) >= waiter.getTimeoutNanos(),
                 waiter -> {
-                    scheduler.counters.addCount(FetchCounter.TIMEOUTS, 1);
-                    scheduler.outcomes.completeWaiter(waiter, TIMEOUT);
+                    counters.addCount(FetchCounter.TIMEOUTS, 1);
+                    completeWithTimeout(waiter, "No connection");
                 });
+    }
+
+    /** Keeps the last {@code delayNanos}, which {@code request} spent in a connection pool, off its queries' deadlines. */
+    void recordPoolDelay(PodRequest request, long delayNanos) {
+        request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(delayNanos, clock.getMonotonicNanos()));
+    }
+
+    void recordResponse(PodExchange exchange) {
+        exchange.answered = true;
+        exchange.request.pod.lastResponseNanos = clock.getNanos();
+        exchange.request.pod.silence = null;
     }
 
     /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
     void recordUnreachable(Pod pod) {
-        if (++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
-            pod.markUnavailable(Long.MAX_VALUE, UNAVAILABLE_NANOS, scheduler.clock);
-        }
+        recordFailure(pod, Long.MAX_VALUE, clock.getMonotonicNanos());
     }
 
     /** An unread request keeps its permit indefinitely, so queued waiters must be skipped instead of timing out in turn. */
     void recordUnreadRequest(PodExchange exchange, long silenceNanos) {
         Pod pod = exchange.request.pod;
-        RunningClock clock = scheduler.clock;
         if (exchange.startNanos < pod.lastResponseNanos) {
             return;
         }
-        long remainingNanos = pod.getRemainingUnavailableNanos(clock);
-        pod.markUnavailable(
-                remainingNanos > 0 ? Math.max(pod.silenceNanos, silenceNanos) : silenceNanos,
-                Math.max(remainingNanos, UNREAD_UNAVAILABLE_NANOS),
+        PodSilence silence = getOrCreateSilence(pod);
+        silence.recordSilence(
+                Math.max(silence.getSilenceNanos(clock), silenceNanos),
+                clock.getMonotonicNanos(),
+                Math.max(silence.getRemainingNanos(clock), UNREAD_UNAVAILABLE_NANOS),
                 clock);
         if (pod.queue != null) {
-            scheduler.wheel.schedulePod(pod, clock.getNanos());
+            wheel.schedulePod(pod, clock.getNanos());
         }
     }
 
-    private void checkExchange(PodExchange exchange, long nowNanos) {
+    private void checkExchange(PodExchange exchange, Exchange.Handle handle, Consumer<PodRequest> hedgeSender) {
         PodRequest request = exchange.request;
-        long ageNanos = nowNanos - exchange.startNanos;
-        if (request.hasWaiters() && exchange.hasTimedOut(request.getMinTimeoutNanos())) {
-            long expiredNanos = request.getMinTimeoutNanos();
-            recordTimeout(exchange, nowNanos);
-            request.removeWaiters(
-                    waiter -> {
-                        long timeoutNanos = MILLISECONDS.toNanos(waiter.requester.context.fetchTimeoutMs());
-                        return timeoutNanos == expiredNanos || exchange.hasTimedOut(timeoutNanos);
-                    },
-                    waiter -> scheduler.outcomes.completeWaiter(waiter, TIMEOUT));
+        long ageNanos = clock.getNanos() - exchange.startNanos;
+        if (request.hasWaiters() && handle.hasTimedOut(request.getMinTimeoutNanos())) {
+            applyTimeouts(exchange, handle);
         }
         if (!request.isNeeded() && ageNanos >= ABANDON_NANOS) {
-            exchange.cancelExchange();
+            handle.cancelExchange();
+            request.pod.removeExchange(exchange);
+            request.endRequest(outcomes::discardWaiter);
             return;
         }
         if (awaitsHedge(exchange) && ageNanos >= hedgeDelayNanos) {
             exchange.hedged = true;
-            if (scheduler.dispatcher.canSendAtOnce(request, HEDGE_RESERVE_PERMITS)) {
-                scheduler.counters.addCount(FetchCounter.HEDGES, 1);
-                scheduler.dispatcher.sendRequest(request.createHedge());
-            }
+            hedgeSender.accept(request);
         }
         if (request.hasWaiters() || ageNanos < ABANDON_NANOS) {
             scheduleCheck(exchange);
         }
     }
 
+    private void applyTimeouts(PodExchange exchange, Exchange.Handle handle) {
+        PodRequest request = exchange.request;
+        long expiredNanos = request.getMinTimeoutNanos();
+        counters.addCount(FetchCounter.TIMEOUTS, 1);
+        if (!exchange.answered && exchange.startNanos >= request.pod.lastResponseNanos) {
+            recordFailure(request.pod, expiredNanos, request.sentAtNanos + expiredNanos);
+        }
+        request.removeWaiters(
+                waiter -> waiter.getTimeoutNanos() == expiredNanos || handle.hasTimedOut(waiter.getTimeoutNanos()),
+                waiter -> completeWithTimeout(waiter, exchange.answered ? "No complete body" : "No response"));
+    }
+
+    private void completeWithTimeout(Waiter waiter, String missingPart) {
+        String detail = missingPart + " within fetchTimeoutMs=" + waiter.requester.context.fetchTimeoutMs();
+        outcomes.completeWaiter(waiter, new FetchResult.Missed(Reason.TIMEOUT, 0, detail));
+    }
+
     private boolean awaitsHedge(PodExchange exchange) {
         return hedgeDelayNanos > 0 && !exchange.hedged && !exchange.answered && exchange.request.hasWaiters();
     }
 
-    private void recordTimeout(PodExchange exchange, long nowNanos) {
-        scheduler.counters.addCount(FetchCounter.TIMEOUTS, 1);
-        Pod pod = exchange.request.pod;
-        if (!exchange.answered
-                && exchange.startNanos >= pod.lastResponseNanos
-                && ++pod.silentTimeoutCount >= UNAVAILABLE_TIMEOUT_COUNT) {
-            pod.silenceNanos = exchange.request.getMinTimeoutNanos();
-            pod.unavailableUntilNanos = nowNanos + UNAVAILABLE_NANOS;
-            pod.evidenceExpiryNanos = exchange.request.sentAtNanos + pod.silenceNanos + UNAVAILABLE_NANOS;
+    private void recordFailure(Pod pod, long silenceNanos, long monotonicNanos) {
+        PodSilence silence = getOrCreateSilence(pod);
+        if (++silence.failureCount >= UNAVAILABLE_FAILURE_COUNT) {
+            silence.recordSilence(silenceNanos, monotonicNanos, UNAVAILABLE_NANOS, clock);
         }
+    }
+
+    private static PodSilence getOrCreateSilence(Pod pod) {
+        if (pod.silence == null) {
+            pod.silence = new PodSilence();
+        }
+        return pod.silence;
     }
 }

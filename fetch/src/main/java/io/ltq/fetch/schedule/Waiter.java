@@ -1,8 +1,15 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
@@ -10,6 +17,7 @@ import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's demand for one document. It belongs to one event loop at a time. */
@@ -37,7 +45,7 @@ public final class Waiter {
     @Nullable
     Waiter next;
 
-    /** When it last joined a request, on the monotonic clock. */
+    /** When it was last admitted, on the monotonic clock. */
     long joinedAtNanos;
 
     /** Whether {@link #url} is spelled as it was requested, so that it is the document's base IRI. */
@@ -54,6 +62,9 @@ public final class Waiter {
     /** Set once an anonymous response could not stand in for the credential. */
     boolean requiresCredential;
 
+    /** Set once the pod limit has prevented the request with its credential. */
+    boolean acceptsAnonymousCopy;
+
     boolean requiresNewConnection;
     private boolean counted;
 
@@ -64,6 +75,21 @@ public final class Waiter {
         this.requestId = requestId;
         this.url = url;
         locatePod(locator);
+    }
+
+    /**
+     * Creates an anonymous waiter of the owner's own, which no stored response serves. If its shard moves away before it is
+     * sent, {@code listener} receives {@code POD_UNAVAILABLE}.
+     */
+    static Waiter createInternal(
+            DocumentUrl url, PodLocator locator, FetchPriority priority, RunningClock clock, FetchListener listener) {
+        long nowNanos = clock.getMonotonicNanos();
+        long deadlineNanos = nowNanos + MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
+        FetchContext context =
+                new FetchContext("", null, nowNanos, deadlineNanos, QueryRequest.DEFAULT_FETCH_TIMEOUT_MS, 0);
+        IntConsumer returnListener =
+                requestId -> listener.onResult(requestId, new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
+        return new Waiter(new Requester(context, null, listener, returnListener), 0, url, locator, priority);
     }
 
     public boolean isUrgent() {
@@ -109,23 +135,45 @@ public final class Waiter {
         updateCredential();
     }
 
-    /** Adopts the session's current credential. */
-    void updateCredential() {
+    /** Returns the token for which it has waited, which must stay with its credential, or adopts the session's current one. */
+    @Nullable
+    CompletableFuture<AccessToken> takePendingToken() {
+        CompletableFuture<AccessToken> token = pendingToken;
+        pendingToken = null;
+        if (token == null) {
+            updateCredential();
+        }
+        return token;
+    }
+
+    private void updateCredential() {
         Credential offered = requester.credential;
         credential =
                 offered != null && (!offered.isReplayable() || location.rules().acceptsBearer()) ? offered : null;
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 
-    /**
-     * Returns for how long after {@link #joinedAtNanos} it may wait: its time to the deadline over {@code divisor}. The
-     * deadline's extension is not divided, because the pod did not cause it.
-     */
-    long getMaxWaitNanos(int divisor, long nowNanos) {
+    /** Returns whether its query can wait another {@code delayNanos} from the monotonic time {@code nowNanos}. */
+    boolean canWait(long delayNanos, long nowNanos) {
         long regularNanos = requester.context.deadlineNanos() - joinedAtNanos;
-        long extensionNanos = requester.getExtensionNanos(nowNanos);
-        return Math.max(MIN_WAIT_NANOS, regularNanos) / divisor
-                + Math.max(0, extensionNanos + Math.min(0, regularNanos));
+        long extensionNanos = Math.max(0, requester.getExtensionNanos(nowNanos) + Math.min(0, regularNanos));
+        return nowNanos + delayNanos - joinedAtNanos <= Math.max(MIN_WAIT_NANOS, regularNanos) + extensionNanos;
+    }
+
+    long getTimeoutNanos() {
+        return MILLISECONDS.toNanos(requester.context.fetchTimeoutMs());
+    }
+
+    boolean hasUser(String user) {
+        return requester.context.user().equals(user);
+    }
+
+    /** Removes this waiter from the head of a list, and returns the rest. */
+    @Nullable
+    Waiter unlinkNext() {
+        Waiter rest = next;
+        next = null;
+        return rest;
     }
 
     void setFaultDelayed(boolean delayed, long nowNanos) {

@@ -42,6 +42,14 @@ final class WaiterOutcomes {
         }
     }
 
+    /** {@code reason} is {@code POD_RATE_LIMIT} or {@code POD_UNAVAILABLE}. */
+    void skipWaiter(Waiter waiter, Reason reason) {
+        counters.addCount(
+                reason == Reason.POD_RATE_LIMIT ? FetchCounter.SKIPPED_RATE_LIMIT : FetchCounter.SKIPPED_UNAVAILABLE,
+                1);
+        completeWaiter(waiter, new FetchResult.Missed(reason, 0));
+    }
+
     /** Servers hide private documents behind 404 as well as 401 and 403. */
     private static FetchResult markWithheld(FetchResult result) {
         if (result instanceof FetchResult.Denied denied) {

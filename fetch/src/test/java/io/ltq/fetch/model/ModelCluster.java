@@ -3,7 +3,7 @@ package io.ltq.fetch.model;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchPolicy;
-import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocator;
@@ -39,7 +39,7 @@ final class ModelCluster {
         locator = PodLocator.of(
                 new FetchPolicy(podPatterns, origins, origins, List.of(), true).withUniformOrigins(origins));
         for (int node = 0; node < nodeCount; node++) {
-            ResponseCache cache = new ResponseCache(CACHE_BYTES, clock);
+            CacheBudget cache = new CacheBudget(CACHE_BYTES, LOOPS_PER_NODE);
             for (int loop = 0; loop < LOOPS_PER_NODE; loop++) {
                 owners.add(new ModelOwner(world, locator, cache, clock, confirmationMillis));
                 executors.add(new EventQueue(clock));

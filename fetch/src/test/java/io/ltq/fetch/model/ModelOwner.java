@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
-import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.Failure;
@@ -50,7 +50,7 @@ final class ModelOwner implements SchedulerHost {
     private final long confirmationNanos;
     private final Response response = new Response();
 
-    ModelOwner(World world, PodLocator locator, ResponseCache cache, ModelClock time, int confirmationMillis) {
+    ModelOwner(World world, PodLocator locator, CacheBudget cache, ModelClock time, int confirmationMillis) {
         this.confirmationNanos = MILLISECONDS.toNanos(confirmationMillis);
         this.world = world;
         this.locator = locator;

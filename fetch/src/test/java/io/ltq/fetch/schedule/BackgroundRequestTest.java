@@ -27,7 +27,7 @@ class BackgroundRequestTest {
     }
 
     @Test
-    void reservesHalfThePermitsAfterQueriesCollide() {
+    void pacesBackgroundRequestsAfterQueriesCollide() {
         causeCollision();
         List<Demand> background = requestInBackground("alice", "/pod/like", 10);
         pods.runFor(200);
@@ -39,7 +39,7 @@ class BackgroundRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BACKGROUND, 3, 10", "BULK, 3, 5", "BULK, 6, 10"})
+    @CsvSource({"BACKGROUND, 3, 10", "BULK, 3, 2", "BULK, 6, 10"})
     void withholdsPermitsFromBulkRequestsForHalfTheTimeout(
             FetchPriority priority, int queryAgeSeconds, int expectedReadCount) {
         causeCollision();

@@ -128,13 +128,11 @@ class PodLimitTest {
 
     @Test
     void letsOneRequestPerPodBetweenCheckAndWrite() {
-        pods.permitCount = 0;
+        pods.interceptedExchanges = new ArrayList<>();
         pods.requestDocuments("alice", "/pod/", 2);
         pods.runFor(1);
-        Pod pod = pods.scheduler.pods.getOrCreatePod(SimulatedPods.ORIGIN + "/pod", 0);
-        Exchange first = new PodExchange(pods.scheduler, pod.queue.removeNext(), List.of());
-        Exchange second = new PodExchange(pods.scheduler, pod.queue.removeNext(), List.of());
-        pods.permitCount = 10;
+        Exchange first = pods.interceptedExchanges.get(0);
+        Exchange second = pods.interceptedExchanges.get(1);
 
         assertThat(first.beginWrite(null)).isEqualTo(Exchange.WriteDecision.WRITE);
         assertThat(second.beginWrite(null)).isEqualTo(Exchange.WriteDecision.DEFER);
@@ -192,7 +190,7 @@ class PodLimitTest {
         pods.runFor(10);
         while (pods.nowMs < 8000) {
             pods.nowMs += gapMs;
-            pods.scheduler.clock.updateTime();
+            pods.clock.updateTime();
         }
         pods.runFor(10);
 
@@ -255,7 +253,8 @@ class PodLimitTest {
     @CsvSource({"429,3", "503,3", "429,'Thu, 01 Jan 1970 00:00:03 GMT'"})
     void obeysRetryAfter(int status, String retryAfter) {
         pods.responder = arrival -> Reply.of(arrival.timeMs() == 0 ? status : 200, 0, "retry-after", retryAfter);
-        Demand refused = pods.requestDocuments("alice", "/pod/", 1).get(0);
+        Demand refused = pods.requestDocuments(status == 429 ? "anonymous" : "alice", "/pod/", 1)
+                .get(0);
         pods.runFor(100);
 
         assertThat(pods.fetchDocument("bob", "/pod/other").endMs).isBetween(3000L, 3010L);

@@ -16,7 +16,7 @@ import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
-import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
@@ -69,6 +69,10 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             return result instanceof FetchResult.Fetched;
         }
 
+        boolean isAnonymousCopy() {
+            return ((FetchResult.Fetched) result).isAnonymousCopy();
+        }
+
         String getBody() {
             return new String(((FetchResult.Fetched) result).body(), UTF_8);
         }
@@ -88,7 +92,12 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     Function<Arrival, Reply> responder = arrival -> Reply.of(200, 100);
     PodLocator locator = createLocator(List.of(ORIGIN + "/*/"), List.of(ORIGIN));
     int permitCount = 10;
+    int requestRate = SendAuthority.POD_PERMIT_COUNT;
     boolean ownedElsewhere;
+
+    /** If present, it receives the exchanges instead of the network. */
+    List<Exchange> interceptedExchanges;
+
     int maxNetworkDelayMs;
     int fetchTimeoutMs = 3000;
     int queryAgeSeconds;
@@ -96,7 +105,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     FetchPriority priority = FetchPriority.NORMAL;
     long nowMs;
 
-    private final RunningClock clock = new RunningClock(this);
+    final RunningClock clock = new RunningClock(this);
     private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
 
     SimulatedPods(long seed, Duration hedgeDelay) {
@@ -117,11 +126,16 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             }
 
             @Override
+            public int getRequestRate(String origin) {
+                return requestRate;
+            }
+
+            @Override
             public boolean isOwnedElsewhere(int shard) {
                 return ownedElsewhere;
             }
         };
-        scheduler = new PodScheduler(this, authority, new ResponseCache(50_000_000, this), clock, counters, hedgeDelay);
+        scheduler = new PodScheduler(this, authority, new CacheBudget(50_000_000, 1), clock, counters, hedgeDelay);
     }
 
     static PodLocator createLocator(List<String> podPatterns, List<String> bearerOrigins) {
@@ -236,6 +250,10 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     @Override
     public void sendExchange(Exchange exchange) {
+        if (interceptedExchanges != null) {
+            interceptedExchanges.add(exchange);
+            return;
+        }
         runAfter(random.nextInt(maxNetworkDelayMs / 4 + 1), () -> {
             SimulatedTransfer transfer = new SimulatedTransfer(exchange);
             if (exchange.beginWrite(transfer) == Exchange.WriteDecision.WRITE) {

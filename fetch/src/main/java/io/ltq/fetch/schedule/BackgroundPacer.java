@@ -1,0 +1,78 @@
+package io.ltq.fetch.schedule;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.RunningClock;
+
+/**
+ * Spaces a pod's background requests. A used permit is gone for over a second, so the order of a queue does not protect a
+ * request that arrives just after a burst; only the absence of bursts does. Pacing applies only while queries delay each
+ * other on this event loop, so a query that runs alone has all permits. See journal/background-requests.md. Confined to
+ * the scheduler's event loop.
+ */
+final class BackgroundPacer {
+    /** The mean time between background requests. Two may be sent together. */
+    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** For how long after a collision of two queries the pacing applies. */
+    private static final long ACTIVE_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
+
+    /** The query's age at which its background requests are promoted, unless a third of its timeout passes first. */
+    private static final long MAX_PROMOTION_AGE_NANOS = MILLISECONDS.toNanos(3000);
+
+    private final RunningClock clock;
+    private long activeUntilNanos;
+
+    BackgroundPacer(RunningClock clock) {
+        this.clock = clock;
+    }
+
+    /** Records the demand of {@code waiter}, whether or not it needs a request. */
+    void recordDemand(Pod pod, Waiter waiter) {
+        long requesterId = waiter.requester.id;
+        pod.hasSeveralRequesters |= pod.lastRequesterId != 0 && pod.lastRequesterId != requesterId;
+        pod.lastRequesterId = requesterId;
+        if (waiter.isUrgent() && isActive()) {
+            // The permits are kept for the links that the response will bring.
+            pod.nextBackgroundNanos = clock.getNanos() + 2 * INTERVAL_NANOS;
+        }
+    }
+
+    /** Records that the request of {@code waiter} found no permit. */
+    void recordDelay(Pod pod, Waiter waiter) {
+        if (!waiter.isBackground() && pod.hasSeveralRequesters) {
+            activeUntilNanos = clock.getNanos() + ACTIVE_NANOS;
+        }
+    }
+
+    /** Records that a request of any priority has taken a permit. */
+    void recordRequest(Pod pod) {
+        if (isActive()) {
+            long nowNanos = clock.getNanos();
+            long nextNanos = Math.max(pod.nextBackgroundNanos, nowNanos - INTERVAL_NANOS) + INTERVAL_NANOS;
+            pod.nextBackgroundNanos = Math.min(nextNanos, nowNanos + 2 * INTERVAL_NANOS);
+        }
+    }
+
+    /** Returns until when the request of {@code waiter} yields to others; not after now if it does not. */
+    long getPromotionNanos(Waiter waiter) {
+        if (!waiter.isBackground()) {
+            return 0;
+        }
+        FetchContext context = waiter.requester.context;
+        long timeoutNanos = context.deadlineNanos() - context.acceptedAtNanos();
+        long nowNanos = clock.getMonotonicNanos();
+        // The last half of a large query's timeout remains for the requests that have yielded.
+        long remainingNanos = waiter.priority == FetchPriority.BULK
+                ? Math.min(MAX_PROMOTION_AGE_NANOS, waiter.requester.getDeadlineNanos() - nowNanos - timeoutNanos / 2)
+                : Math.min(MAX_PROMOTION_AGE_NANOS, timeoutNanos / 3) - (nowNanos - context.acceptedAtNanos());
+        return clock.getNanos() + remainingNanos;
+    }
+
+    private boolean isActive() {
+        return clock.getNanos() < activeUntilNanos;
+    }
+}

@@ -1,0 +1,34 @@
+package io.ltq.fetch.schedule;
+
+import io.ltq.fetch.RunningClock;
+
+/** The evidence that a pod has stopped answering, since its last response. Confined to the pod's event loop. */
+final class PodSilence {
+    /** The number of requests that were sent after the last response and timed out or were refused. */
+    int failureCount;
+
+    /** For how long a request went unanswered. */
+    private long silenceNanos;
+
+    private long expiryNanos;
+
+    /** The same bound on the monotonic clock, which ends the evidence early if this process stalls. */
+    private long monotonicExpiryNanos;
+
+    /** Records a silence of {@code observedNanos} that ended at {@code monotonicNanos}, as valid for {@code validNanos}. */
+    void recordSilence(long observedNanos, long monotonicNanos, long validNanos, RunningClock clock) {
+        silenceNanos = observedNanos;
+        expiryNanos = clock.getNanos() + validNanos;
+        monotonicExpiryNanos = monotonicNanos + validNanos;
+    }
+
+    /** Returns the longest fetch timeout that a new request is expected to exceed; 0 if the evidence has expired. */
+    long getSilenceNanos(RunningClock clock) {
+        return getRemainingNanos(clock) > 0 ? silenceNanos : 0;
+    }
+
+    /** Returns for how much longer the evidence is valid. */
+    long getRemainingNanos(RunningClock clock) {
+        return Math.min(expiryNanos - clock.getNanos(), monotonicExpiryNanos - clock.getMonotonicNanos());
+    }
+}

@@ -1,0 +1,122 @@
+package io.ltq.fetch.schedule;
+
+import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.http.Exchange;
+
+/**
+ * The last check before a request is written, and the bookkeeping of its permit from then on.
+ *
+ * <p>Invariant: a request is written only under the current policy, with a permit of the current authority, and outside a
+ * pause. The process can be suspended between the check and the write for longer than its lease, so only one request per
+ * pod is let into that gap, and a successor holds one permit back for it. Confined to the scheduler's event loop.
+ */
+final class WriteGate {
+    private final SchedulerHost host;
+    private final SendAuthority authority;
+    private final RunningClock clock;
+    private final FetchCounters counters;
+    private final TimingWheel wheel;
+    private final StorageDiscovery discovery;
+    private final WaiterOutcomes outcomes;
+
+    WriteGate(
+            SchedulerHost host,
+            SendAuthority authority,
+            RunningClock clock,
+            FetchCounters counters,
+            TimingWheel wheel,
+            StorageDiscovery discovery,
+            WaiterOutcomes outcomes) {
+        this.host = host;
+        this.authority = authority;
+        this.clock = clock;
+        this.counters = counters;
+        this.wheel = wheel;
+        this.discovery = discovery;
+        this.outcomes = outcomes;
+    }
+
+    boolean isAuthorized(PodRequest request) {
+        return getPermitCount(request) > 0;
+    }
+
+    long getWaitNanos(PodExchange exchange) {
+        return clock.getNanos() - exchange.startNanos;
+    }
+
+    Exchange.WriteDecision beginWrite(PodExchange exchange, Exchange.Handle handle) {
+        PodRequest request = exchange.request;
+        Pod pod = request.pod;
+        if (pod.writeInProgress) {
+            return Exchange.WriteDecision.DEFER;
+        }
+        long nowNanos = clock.updateTime();
+        // The policy is read after the permits, because it changes before permits are granted under it.
+        int permitCount = getPermitCount(request);
+        boolean permitted = request.locator.equals(host.getLocator())
+                && request.isNeeded()
+                && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope))
+                && !discovery.belongsToOtherPod(request)
+                && pod.limiter.tryUseReservation(permitCount, nowNanos);
+        if (!permitted) {
+            withdrawExchange(exchange);
+            return Exchange.WriteDecision.WITHDRAW;
+        }
+        exchange.handle = handle;
+        exchange.startNanos = nowNanos;
+        exchange.sentAtMillis = clock.getEpochMillis();
+        if (pod.undiscovered != null) {
+            exchange.undiscoveredArrival = pod.undiscovered.recordRequest(request.url, nowNanos);
+        }
+        request.state = PodRequest.State.SENT;
+        request.sentAtNanos = clock.getMonotonicNanos();
+        pod.writeInProgress = true;
+        pod.addExchange(exchange);
+        counters.addCount(FetchCounter.REQUESTS_SENT, 1);
+        return Exchange.WriteDecision.WRITE;
+    }
+
+    void endWrite(PodExchange exchange) {
+        exchange.request.pod.writeInProgress = false;
+    }
+
+    /** Records that the request arrives within {@code delayNanos} or never, which lets another be in transit. */
+    void recordArrival(PodExchange exchange, long delayNanos) {
+        Pod pod = exchange.request.pod;
+        long arrivalNanos = clock.updateTime() + delayNanos;
+        exchange.latestArrivalNanos = arrivalNanos;
+        pod.limiter.recordArrival(arrivalNanos);
+        if (pod.queue != null) {
+            wheel.schedulePod(
+                    pod,
+                    pod.queue.hasForegroundRequests() ? arrivalNanos : Math.max(arrivalNanos, pod.nextBackgroundNanos));
+        }
+        if (exchange.undiscoveredArrival != null) {
+            exchange.undiscoveredArrival.recordArrival(arrivalNanos);
+        }
+    }
+
+    /** Ends an exchange that was not written, and schedules its waiters again. */
+    void withdrawExchange(PodExchange exchange) {
+        releaseExchange(exchange);
+        exchange.request.endRequest(outcomes::resubmitWaiter);
+    }
+
+    /** Removes an exchange that has ended from its pod. */
+    void releaseExchange(PodExchange exchange) {
+        Pod pod = exchange.request.pod;
+        if (exchange.handle != null) {
+            pod.removeExchange(exchange);
+        } else {
+            pod.limiter.cancelReservation();
+            wheel.schedulePod(pod, clock.getNanos());
+        }
+    }
+
+    private int getPermitCount(PodRequest request) {
+        return authority.getPermitCount(request.location.shard(), clock.getMonotonicNanos());
+    }
+}

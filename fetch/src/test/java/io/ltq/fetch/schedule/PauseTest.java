@@ -1,0 +1,64 @@
+package io.ltq.fetch.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Reason;
+import io.ltq.fetch.schedule.SimulatedPods.Demand;
+import io.ltq.fetch.schedule.SimulatedPods.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PauseTest {
+    private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
+
+    @Test
+    void pausesOnlyTheCredentialThatGot429() {
+        limitUsers(30, "alice");
+        List<Demand> limited = pods.requestDocuments("alice", "/pod/", 25);
+        pods.runFor(100);
+
+        assertThat(pods.fetchDocument("bob", "/pod/0").getBody()).isEqualTo("Bearer bob");
+        assertThat(pods.fetchDocument("anonymous", "/pod/1").isRead()).isTrue();
+        assertThat(pods.fetchDocument("alice", "/pod/other").getReason()).isEqualTo(Reason.POD_RATE_LIMIT);
+        assertThat(limited).allMatch(demand -> demand.getReason() == Reason.POD_RATE_LIMIT);
+        assertThat(pods.arrivals).hasSize(12);
+    }
+
+    @Test
+    void servesPausedCredentialAfterItsPause() {
+        limitUsers(3, "alice");
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 15);
+        pods.runFor(5000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(pods.arrivals).noneMatch(arrival -> arrival.timeMs() > 0 && arrival.timeMs() < 3000);
+    }
+
+    @Test
+    void pausesWholePodOnceTwoUsersGot429() {
+        limitUsers(3, "alice", "bob");
+        pods.requestDocuments("alice", "/pod/a", 1);
+        pods.requestDocuments("bob", "/pod/b", 1);
+        pods.runFor(100);
+
+        assertThat(pods.fetchDocument("carol", "/pod/c").endMs).isBetween(3000L, 3050L);
+    }
+
+    @Test
+    void dropsPodAfterItsPauses() {
+        limitUsers(3, "alice");
+        pods.fetchDocument("alice", "/pod/doc");
+        pods.runFor(5000);
+
+        assertThat(pods.scheduler.containsPod(SimulatedPods.ORIGIN + "/pod")).isFalse();
+    }
+
+    private void limitUsers(int seconds, String... users) {
+        pods.responder = arrival ->
+                arrival.timeMs() < seconds * 1000L && Stream.of(users).anyMatch(arrival.authorization()::endsWith)
+                        ? Reply.of(429, 10, "retry-after", Integer.toString(seconds))
+                        : Reply.of(200, 10);
+    }
+}
