@@ -5,6 +5,7 @@ import {
   type ClientConfig,
   type ClientOptions,
   type ResumeOptions,
+  type SubmitOptions,
 } from "./options.js";
 import { formatQueryPath } from "./paths.js";
 import type { ClusterStatus, Manifest, Outcome, QueryRequest, QueryStatus, RowPage } from "./protocol.js";
@@ -23,8 +24,9 @@ export class LtqClient {
   }
 
   /** Returns the events of a new query, which is submitted when the iteration starts. */
-  streamQuery(request: QueryRequest, options: CallOptions = {}): QueryStream {
-    return new QueryStream(this.#createCall(options), { request });
+  streamQuery(request: QueryRequest, options: SubmitOptions = {}): QueryStream {
+    const idempotencyKey = options.idempotencyKey ?? createRandomKey();
+    return new QueryStream(this.#createCall(options), { request, idempotencyKey });
   }
 
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
@@ -75,4 +77,9 @@ export class LtqClient {
       }
     }
   }
+}
+
+/** Returns 128 random bits. `crypto.randomUUID` has fewer, and is missing from pages served over plain HTTP. */
+function createRandomKey(): string {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

@@ -23,6 +23,11 @@ export interface CallOptions {
   onRetry?: (cause: LtqError, delayMs: number) => void;
 }
 
+export interface SubmitOptions extends CallOptions {
+  /** The same user, key and request get the same query, as after a page reload. By default each stream has a random key. */
+  idempotencyKey?: string;
+}
+
 export interface ResumeOptions extends CallOptions {
   /** Required for the takeover of a query that was started with one. */
   podCredential?: PodCredential;

@@ -27,8 +27,12 @@ export type PodCredential =
 
 export interface QueryRequest {
   query: string;
+  /** IRIs and literals that replace the variables of these names, given without "?". */
+  parameters?: Record<string, RdfTerm>;
   seeds?: string[];
   reachability?: Reachability;
+  /** A property path from the seeds, without whose documents the query gives no row or preview. */
+  required?: string;
   maxDocuments?: number;
   timeoutMs?: number;
   fetchTimeoutMs?: number;
@@ -53,7 +57,13 @@ export type SkipReason =
 export type Reason = FailureReason | SkipReason | "anonymous_copy";
 
 export type ManifestEntry = { url: string; discoveredFrom?: string; speculative?: true } & (
-  | { outcome: "read"; sha256: string; access: "anonymous" | "credentialed"; fetchedAt: string; reason?: "anonymous_copy" }
+  | {
+      outcome: "read";
+      sha256: string;
+      access: "anonymous" | "credentialed";
+      fetchedAt: string;
+      reason?: "anonymous_copy";
+    }
   | { outcome: "redirected"; location: string }
   | { outcome: "denied" | "absent"; httpStatus: number }
   | { outcome: "not_rdf"; contentType?: string }
@@ -97,6 +107,12 @@ export interface ProgressEvent {
   counts: OutcomeCounts;
 }
 
+/** A triple pattern, and the failed or skipped documents in which or below which it was to be looked up. */
+export interface IncompletePattern {
+  pattern: string;
+  documentCount: number;
+}
+
 export interface EndEvent {
   type: "end";
   status: Completeness;
@@ -105,6 +121,8 @@ export interface EndEvent {
   reasons: Partial<Record<Reason, number>>;
   unreadSeeds: string[];
   unmatchedPatterns: string[];
+  /** Absent if an earlier version of the server ended the query. */
+  incompletePatterns?: IncompletePattern[];
 }
 
 /** The server's `error` event is not a member: the client throws it as an LtqError. */
@@ -126,8 +144,10 @@ export interface Manifest {
   status: Completeness;
   rowCount: number;
   query: string;
+  parameters?: Record<string, RdfTerm>;
   seeds: string[];
   reachability: Reachability;
+  required?: string;
   documents: ManifestEntry[];
 }
 

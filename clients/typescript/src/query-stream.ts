@@ -19,7 +19,8 @@ export interface QueryResult extends Omit<AcceptedEvent, "type">, Omit<EndEvent,
 }
 
 /** A query to submit, or an existing one. */
-type StreamSource = { request: QueryRequest } | { id: string; podCredential: PodCredential | undefined };
+type StreamSource =
+  { request: QueryRequest; idempotencyKey: string } | { id: string; podCredential: PodCredential | undefined };
 
 type WireEvent = QueryEvent | ({ type: "error" } & Problem);
 
@@ -93,7 +94,10 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
   }
 
   #createRequest(): ApiRequest {
-    if ("request" in this.#source) return { method: "POST", path: QUERIES_PATH, body: this.#source.request };
+    if ("request" in this.#source) {
+      const { request, idempotencyKey } = this.#source;
+      return { method: "POST", path: QUERIES_PATH, body: request, idempotencyKey };
+    }
     const { id, podCredential } = this.#source;
     const path = formatQueryPath(id, "/results", { offset: this.#rows.length });
     return podCredential ? { method: "POST", path, body: { podCredential } } : { method: "GET", path };

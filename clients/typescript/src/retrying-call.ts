@@ -15,6 +15,7 @@ export interface ApiRequest {
   method: "GET" | "POST" | "DELETE";
   path: string;
   body?: object;
+  idempotencyKey?: string;
   isEventStream?: boolean;
   isResume?: boolean;
 }
@@ -115,6 +116,7 @@ export class RetryingCall {
   async #createHeaders(request: ApiRequest): Promise<Headers> {
     const headers = new Headers({ Accept: request.isEventStream ? "application/x-ndjson" : "application/json" });
     if (request.body) headers.set("Content-Type", "application/json");
+    if (request.idempotencyKey !== undefined) headers.set("Idempotency-Key", request.idempotencyKey);
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#config.getToken({ refresh }))?.trim();

@@ -180,3 +180,20 @@ test("releases the connection and the signal when the loop exits early", { timeo
   assert.deepEqual(getEventListeners(signal, "abort"), []);
   await assert.rejects(stream.collectResult(), /only once/);
 });
+
+test("repeats a submission with its idempotency key", async (context) => {
+  const keys: unknown[] = [];
+  const node = await startMockNode(context, (response) => {
+    keys.push(response.req.headers["idempotency-key"]);
+    if (keys.length === 1) response.destroy();
+    else respondWith({ type: "accepted", id: "q1" }, { type: "end", rowCount: 0 })(response);
+  });
+  const client = new LtqClient({ servers: [node.url] });
+  await client.streamQuery({ query: "ASK {}" }).collectResult();
+  await client.streamQuery({ query: "ASK {}" }).collectResult();
+  await client.streamQuery({ query: "ASK {}" }, { idempotencyKey: "feed-1" }).collectResult();
+  assert.match(String(keys[0]), /^[0-9a-f]{32}$/);
+  assert.equal(keys[1], keys[0]);
+  assert.notEqual(keys[2], keys[0]);
+  assert.equal(keys[3], "feed-1");
+});

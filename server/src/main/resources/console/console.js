@@ -184,7 +184,10 @@ var QueryStream = class {
     throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
   }
   #createRequest() {
-    if ("request" in this.#source) return { method: "POST", path: QUERIES_PATH, body: this.#source.request };
+    if ("request" in this.#source) {
+      const { request, idempotencyKey } = this.#source;
+      return { method: "POST", path: QUERIES_PATH, body: request, idempotencyKey };
+    }
     const { id, podCredential } = this.#source;
     const path = formatQueryPath(id, "/results", { offset: this.#rows.length });
     return podCredential ? { method: "POST", path, body: { podCredential } } : { method: "GET", path };
@@ -373,6 +376,7 @@ var RetryingCall = class {
   async #createHeaders(request) {
     const headers = new Headers({ Accept: request.isEventStream ? "application/x-ndjson" : "application/json" });
     if (request.body) headers.set("Content-Type", "application/json");
+    if (request.idempotencyKey !== void 0) headers.set("Idempotency-Key", request.idempotencyKey);
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#config.getToken({ refresh }))?.trim();
@@ -431,7 +435,8 @@ var LtqClient = class {
   }
   /** Returns the events of a new query, which is submitted when the iteration starts. */
   streamQuery(request, options = {}) {
-    return new QueryStream(this.#createCall(options), { request });
+    const idempotencyKey = options.idempotencyKey ?? createRandomKey();
+    return new QueryStream(this.#createCall(options), { request, idempotencyKey });
   }
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id, options = {}) {
@@ -472,6 +477,9 @@ var LtqClient = class {
     }
   }
 };
+function createRandomKey() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
 
 // console/src/dom.ts
 function getElement(id, type) {

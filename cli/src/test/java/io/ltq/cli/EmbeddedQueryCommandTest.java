@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EmbeddedQueryCommandTest {
     private static final String DOCUMENT = """
             @prefix : <urn:test:> .
-            <#me> :name "Zoë", "Ann", "Max" ; :knows <other#me> ;
+            <#me> :name "Zoë", "Ann", "Max" ; :knows <other#me> ; :notes <notes.txt> ;
               :control "a\\u001B[2Jb\\u009Bc\\u202Ed\\re" ;
               :cell "=1+1", " @SUM(A1)", "-1+1", -5 .
             """;
@@ -50,6 +50,7 @@ class EmbeddedQueryCommandTest {
     static void startPods() throws IOException {
         Path pod = Files.createDirectories(directory.resolve("pods/alice"));
         Files.writeString(pod.resolve("card.ttl"), DOCUMENT);
+        Files.writeString(pod.resolve("notes.txt"), DOCUMENT);
         simulator = Simulator.start(
                 new DirectorySettings(pod.getParent(), DirectorySettings.DEFAULT_POD_PATH_PATTERN, true, null, 1),
                 ServerSettings.DEFAULT,
@@ -178,7 +179,8 @@ class EmbeddedQueryCommandTest {
                 runQuery(formatSelectQuery(":knows/:name"), "--max-documents=1", "--manifest=" + manifestFile);
 
         assertThat(result.exitCode()).isEqualTo(ExitCodes.PARTIAL);
-        assertThat(result.errorOutput()).contains("1 max_documents", "raise --max-documents");
+        assertThat(result.errorOutput())
+                .contains("1 max_documents", "1 of them may hide matches of <", "raise --max-documents");
         assertThat(Json.MAPPER.readValue(manifestFile.toFile(), Manifest.class).documents())
                 .extracting(ManifestEntry::outcome)
                 .containsExactlyInAnyOrder(Outcome.READ, Outcome.SKIPPED);
@@ -195,6 +197,40 @@ class EmbeddedQueryCommandTest {
         String query = "SELECT (COUNT(*) AS ?count) { <" + origin + "/alice/card#me> <urn:example:missing> ?note }";
 
         assertThat(runQuery(query).errorOutput()).contains("No triple matched", "urn:example:missing", "--rule solid");
+    }
+
+    @Test
+    void namesCauseOfUnreadSeeds() {
+        assertThat(runQuery("ASK { <notes.txt#me> :name ?name . <missing#me> :name ?name }")
+                        .errorOutput())
+                .containsPattern("notes.txt#me was not read: its media type \\w+/[\\w-]+.* is no RDF syntax")
+                .contains("missing#me was not read: absent, HTTP 404");
+    }
+
+    @Test
+    void namesMediaTypeOfLinkedDocumentIfPatternIsUnmatched() {
+        assertThat(runQuery("SELECT (COUNT(*) AS ?count) { <card#me> :notes/:text ?text }")
+                        .errorOutput())
+                .contains("No triple matched", "notes.txt was not read: its media type");
+    }
+
+    @Test
+    void appliesParameters() {
+        CommandResult result = runQuery(
+                "SELECT ?text { ?me :cell ?number, ?text }",
+                "--parameter=me=<" + origin + "/alice/card#me>",
+                "--parameter=number=-5",
+                "--string-parameter=text==1+1",
+                "--format=rawcsv");
+        assertThat(result.output().lines()).containsExactly("text", "=1+1");
+    }
+
+    @Test
+    void failsWithoutRowsIfRequiredDocumentIsUnavailable() {
+        CommandResult result = runQuery(formatSelectQuery(":name"), "--required=:notes");
+        assertThat(result.exitCode()).isEqualTo(ExitCodes.ERROR);
+        assertThat(result.errorOutput()).contains("required_document_unavailable", "/alice/notes.txt");
+        assertThat(result.output()).isEmpty();
     }
 
     @Test
@@ -215,6 +251,9 @@ class EmbeddedQueryCommandTest {
             SELECT * { ?s ?p ?o }         | --explain          | seed
             ASK { <card#me> ?p ?o }       | --format=turtle    | for SELECT and ASK, --format must be
             ASK { <card#me> ?p ?o }       | --max-documents=0  | maxDocuments must be in
+            ASK { <card#me> ?p ?o }       | --parameter=o=Graz | for plain text use --string-parameter
+            ASK { <card#me> ?p ?o }       | --parameter=o=1,2  | --parameter o must be
+            ASK { <card#me> ?p ?o }       | --parameter=x=1    | parameters.x names no variable
             ASK { <card#me> ?p ?o }       | --file=query.rq    | either as an argument or with --file
             """)
     void rejectsInvalidInput(String query, String option, String expectedMessage) {

@@ -28,6 +28,7 @@ import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.StaticResources;
+import io.ltq.server.idempotency.KeyRegistry;
 import io.ltq.server.operator.HealthEndpoints;
 import io.ltq.server.operator.NodeLoad;
 import io.ltq.server.operator.OperatorEndpoints;
@@ -210,8 +211,14 @@ final class Node implements AutoCloseable {
                 resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         Forwarder forwarder =
                 new Forwarder(server.getVertx(), membership, config.api().certificates());
+        KeyRegistry keys = resources.addResource(new KeyRegistry(
+                config.log().directory().resolveSibling("idempotency-keys"),
+                config.options().retention,
+                membership,
+                forwarder,
+                TimeSource.SYSTEM));
         server.listen(queryService
-                .createRoutes(server.getVertx(), authenticator, forwarder)
+                .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(
                         new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)

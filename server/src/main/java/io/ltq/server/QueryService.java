@@ -11,7 +11,9 @@ import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.QueryRecorder;
 import io.ltq.server.http.Forwarder;
+import io.ltq.server.idempotency.KeyRegistry;
 import io.ltq.server.queries.QueryEndpoints;
+import io.ltq.server.queries.QueryRouter;
 import io.ltq.server.queries.QuerySubmitter;
 import io.ltq.server.sparql.SparqlEndpoint;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -58,11 +60,14 @@ final class QueryService implements AutoCloseable {
     }
 
     /** Creates the endpoints once, and returns the function that adds them to a router. */
-    Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder) {
+    Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder, KeyRegistry keys) {
         QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, forwarder);
         QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
-        Consumer<Router> queryRoutes = new QueryEndpoints(authenticator, submitter, directory, forwarder)::addRoutes;
-        return queryRoutes.andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);
+        Consumer<Router> queryRoutes =
+                new QueryEndpoints(authenticator, submitter, new QueryRouter(directory, forwarder), keys)::addRoutes;
+        return queryRoutes
+                .andThen(keys::addRoutes)
+                .andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);
     }
 
     boolean isIdle() {

@@ -109,10 +109,10 @@ record ApiClient(String baseUrl, String token) {
         return stream;
     }
 
-    OpenStream startQuery(QueryRequest.Builder request) {
+    OpenStream startQuery(QueryRequest.Builder request, String... headers) {
         HttpResponse<Stream<String>> response = HTTP_CLIENT
                 .sendAsync(
-                        createRequest("POST", "/v1/queries", Json.encodeValue(request.build())),
+                        createRequest("POST", "/v1/queries", Json.encodeValue(request.build()), headers),
                         HttpResponse.BodyHandlers.ofLines())
                 .join();
         assertThat(response.statusCode()).isEqualTo(201);

@@ -1,5 +1,7 @@
 package io.ltq.server;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
@@ -19,10 +21,13 @@ import io.ltq.server.directory.LocalQueries;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
+import io.ltq.server.idempotency.KeyRegistry;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 
 /** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
 final class TestCluster implements AutoCloseable {
@@ -47,6 +53,7 @@ final class TestCluster implements AutoCloseable {
     final Map<Member, PeerLoad> peerLoads = new ConcurrentHashMap<>();
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
     ConnectionLimiter.Limits connectionLimits = ConnectionLimiter.Limits.ofProcess();
+    private final Map<Member, Path> keyDirectories = new ConcurrentHashMap<>();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
     private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
@@ -88,8 +95,14 @@ final class TestCluster implements AutoCloseable {
                 Runnable::run,
                 TimeSource.SYSTEM);
         try {
-            server.listen(service.createRoutes(
-                    server.getVertx(), authenticator, new Forwarder(server.getVertx(), membership, certificates)));
+            Forwarder forwarder = new Forwarder(server.getVertx(), membership, certificates);
+            Path keyDirectory = Files.createTempDirectory("ltq-keys");
+            resources.<AutoCloseable>addResource(
+                    () -> MoreFiles.deleteRecursively(keyDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
+            KeyRegistry keys =
+                    resources.addResource(new KeyRegistry(keyDirectory, RETENTION, membership, forwarder, clock));
+            keyDirectories.put(self, keyDirectory);
+            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -100,6 +113,13 @@ final class TestCluster implements AutoCloseable {
 
     void underestimateLogAge(String queryId, Duration error) {
         logs.get(queryId).underestimateAge(error);
+    }
+
+    /** Returns whether {@code node} has stored any idempotency key. */
+    boolean hasBinding(TestNode node) throws IOException {
+        try (Stream<Path> files = Files.list(keyDirectories.get(node.member()))) {
+            return files.findAny().isPresent();
+        }
     }
 
     int getClaimCount(String queryId) {

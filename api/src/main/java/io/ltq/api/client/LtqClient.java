@@ -15,7 +15,9 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -43,6 +45,9 @@ public final class LtqClient {
     record ResumeBody(PodCredential podCredential) {}
 
     private static final String QUERIES_PATH = "/v1/queries";
+
+    private static final int KEY_BYTES = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final RetryingTransport transport;
     private final Supplier<@Nullable String> tokenSupplier;
@@ -80,9 +85,26 @@ public final class LtqClient {
         return new LtqClient(transport, tokenSupplier, ownerCredential, newObserver);
     }
 
-    /** Starts a query and returns once it is accepted. A submission that gets no answer is sent again. */
+    /** Starts a query and returns once it is accepted. A submission that gets no answer is repeated, and runs once. */
     public QueryStream submitQuery(QueryRequest request) {
-        EventConnection connection = openConnection(CallKind.SUBMISSION, "POST", QUERIES_PATH, request);
+        byte[] key = new byte[KEY_BYTES];
+        RANDOM.nextBytes(key);
+        return submitQuery(request, HexFormat.of().formatHex(key));
+    }
+
+    /** Starts a query, or returns from offset 0 the one that this user has submitted with {@code idempotencyKey}. */
+    public QueryStream submitQuery(QueryRequest request, String idempotencyKey) {
+        EventConnection connection = transport.sendCall(
+                new Call(
+                        "POST",
+                        QUERIES_PATH,
+                        request,
+                        tokenSupplier,
+                        ownerCredential,
+                        idempotencyKey,
+                        CallKind.SUBMISSION),
+                observer,
+                EventConnection::new);
         return new ResumingQueryStream(
                 transport, connection, 0, createResumer(connection.getAccepted().id(), request.podCredential()));
     }
@@ -127,7 +149,7 @@ public final class LtqClient {
     /** Stops the traversal of a running query, which then ends as partial. */
     public void cancelQuery(String id) {
         transport.sendCall(
-                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, ownerCredential, CallKind.JSON),
+                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, ownerCredential, null, CallKind.JSON),
                 observer,
                 (server, body) -> {
                     try (body) {
@@ -139,18 +161,20 @@ public final class LtqClient {
     private IntFunction<EventConnection> createResumer(String id, @Nullable PodCredential podCredential) {
         String prefix = formatQueryPath(id) + "/results?offset=";
         return offset -> podCredential == null
-                ? openConnection(CallKind.RESUME, "GET", prefix + offset, null)
-                : openConnection(CallKind.RESUME, "POST", prefix + offset, new ResumeBody(podCredential));
+                ? openConnection("GET", prefix + offset, null)
+                : openConnection("POST", prefix + offset, new ResumeBody(podCredential));
     }
 
-    private EventConnection openConnection(CallKind kind, String method, String target, @Nullable Object body) {
+    private EventConnection openConnection(String method, String target, @Nullable Object body) {
         return transport.sendCall(
-                new Call(method, target, body, tokenSupplier, ownerCredential, kind), observer, EventConnection::new);
+                new Call(method, target, body, tokenSupplier, ownerCredential, null, CallKind.RESUME),
+                observer,
+                EventConnection::new);
     }
 
     private <T> T getJson(String target, Class<T> type) {
         return transport.sendCall(
-                new Call("GET", target, null, tokenSupplier, ownerCredential, CallKind.JSON),
+                new Call("GET", target, null, tokenSupplier, ownerCredential, null, CallKind.JSON),
                 observer,
                 (server, body) -> {
                     try (body) {

@@ -32,6 +32,7 @@ final class RetryingTransport {
             @Nullable Object body,
             Supplier<@Nullable String> tokenSupplier,
             @Nullable PodCredential ownerCredential,
+            @Nullable String idempotencyKey,
             CallKind kind) {}
 
     /** Selects the timeouts of a call. */
@@ -170,6 +171,9 @@ final class RetryingTransport {
                 throw new LtqException(
                         ErrorCode.INVALID_TOKEN, "the token contains characters that a header cannot carry");
             }
+        }
+        if (call.idempotencyKey() != null) {
+            builder.header("Idempotency-Key", call.idempotencyKey());
         }
         if (call.ownerCredential() != null) {
             builder.header(

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,7 @@ class LtqClientTest {
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
+    private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
     private LtqClient.Builder builder;
 
@@ -61,6 +63,23 @@ class LtqClientTest {
     @AfterEach
     void stopServers() {
         servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void repeatsSubmissionWithItsKey() {
+        replies.add(new Reply(503, "", false));
+        Stream.generate(() -> new Reply(201, ACCEPTED + END, false)).limit(3).forEach(replies::add);
+        LtqClient client = builder.build();
+
+        client.submitQuery(QUERY).close();
+        client.submitQuery(QUERY).close();
+        client.submitQuery(QUERY, "feed-1").close();
+
+        assertThat(idempotencyKeys.get(0))
+                .matches("[0-9a-f]{32}")
+                .isEqualTo(idempotencyKeys.get(1))
+                .isNotEqualTo(idempotencyKeys.get(2));
+        assertThat(idempotencyKeys.get(3)).isEqualTo("feed-1");
     }
 
     @Test
@@ -195,6 +214,7 @@ class LtqClientTest {
                 exchange.getRequestMethod() + " " + exchange.getRequestURI(),
                 exchange.getRequestHeaders().getFirst("Authorization"),
                 new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+        idempotencyKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
         Reply reply = replies.remove();
         exchange.getResponseHeaders().add("Retry-After", "0");
         exchange.sendResponseHeaders(reply.status(), 0);

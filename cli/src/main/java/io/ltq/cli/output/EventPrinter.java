@@ -1,12 +1,15 @@
 package io.ltq.cli.output;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.IncompletePattern;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.WireNamed;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Passes events to a result printer, and reports progress and the label on a second stream. */
@@ -71,7 +74,14 @@ public final class EventPrinter {
         if (end.status() == Completeness.PARTIAL) {
             status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
         }
-        end.unreadSeeds().forEach(seed -> status.println("The seed " + Terminal.escapeText(seed) + " was not read."));
+        for (IncompletePattern loss :
+                Objects.requireNonNullElse(end.incompletePatterns(), List.<IncompletePattern>of())) {
+            status.printf(
+                    Locale.ROOT,
+                    "%,d of them may hide matches of %s%n",
+                    loss.documentCount(),
+                    Terminal.escapeText(loss.pattern()));
+        }
         if (end.counts().getOrDefault(Outcome.READ, 0) > 0) {
             end.unmatchedPatterns()
                     .forEach(pattern -> status.println("No triple matched " + Terminal.escapeText(pattern)));

@@ -1,5 +1,6 @@
 package io.ltq.cli.query;
 
+import com.google.common.base.Suppliers;
 import io.ltq.api.Completeness;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
@@ -56,6 +57,13 @@ public final class QueryCommand implements Callable<Integer> {
     private @Nullable String resumedId;
 
     @Option(
+            names = "--idempotency-key",
+            paramLabel = "KEY",
+            description =
+                    "With --server, a repeated command with this key reads the same query (default: a random key).")
+    private @Nullable String idempotencyKey;
+
+    @Option(
             names = "--format",
             paramLabel = "FORMAT",
             description =
@@ -87,6 +95,9 @@ public final class QueryCommand implements Callable<Integer> {
     }
 
     private int runEmbedded(@Nullable PodCredential credential) {
+        if (idempotencyKey != null) {
+            throw new IllegalArgumentException("--idempotency-key needs --server; this process keeps no query");
+        }
         String token = serverOptions.readToken();
         QueryRequest request = requestOptions.createRequest(
                 credential == null && token != null ? new PodCredential.Bearer(token) : credential);
@@ -107,7 +118,9 @@ public final class QueryCommand implements Callable<Integer> {
                     new Execution(client.resumeQuery(resumedId, 0, credential), client::getManifest, explanationById));
         }
         QueryRequest request = requestOptions.createRequest(credential);
-        return printExecution(new Execution(client.submitQuery(request), client::getManifest, explanationById));
+        QueryStream events =
+                idempotencyKey == null ? client.submitQuery(request) : client.submitQuery(request, idempotencyKey);
+        return printExecution(new Execution(events, client::getManifest, explanationById));
     }
 
     private void rejectFetchOptions() {
@@ -149,7 +162,9 @@ public final class QueryCommand implements Callable<Integer> {
     }
 
     private int reportEnd(Execution execution, QueryEvent.Accepted accepted, QueryEvent.End end) {
-        Supplier<Manifest> manifest = () -> execution.manifestById().apply(accepted.id());
+        Supplier<Manifest> manifest =
+                Suppliers.memoize(() -> execution.manifestById().apply(accepted.id()));
+        UnreadDocuments.listCauses(end, manifest).forEach(line -> System.err.println(Terminal.escapeText(line)));
         Advice.listSuggestions(accepted, end, manifest, serverOptions.hasServers())
                 .forEach(System.err::println);
         if (explain) {

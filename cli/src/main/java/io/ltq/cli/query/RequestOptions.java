@@ -2,11 +2,18 @@ package io.ltq.cli.query;
 
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
 import io.ltq.cli.TextFiles;
+import io.ltq.engine.rdf.TermEncoding;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.jena.riot.RiotException;
+import org.apache.jena.sparql.util.NodeFactoryExtra;
+import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,6 +36,18 @@ final class RequestOptions {
     private @Nullable URI base;
 
     @Option(
+            names = "--parameter",
+            paramLabel = "NAME=TERM",
+            description = "Replace ?NAME by a term as in Turtle: <IRI>, 42 or \"2027-01-08\"^^xsd:date; repeatable.")
+    private Map<String, String> termParameters = new LinkedHashMap<>();
+
+    @Option(
+            names = "--string-parameter",
+            paramLabel = "NAME=TEXT",
+            description = "Replace ?NAME by a string with exactly this text; repeatable.")
+    private Map<String, String> stringParameters = new LinkedHashMap<>();
+
+    @Option(
             names = "--seed",
             paramLabel = "IRI",
             description = "Start traversal here; repeatable (default: the query's IRIs).")
@@ -45,6 +64,12 @@ final class RequestOptions {
 
     @Option(names = "--within", paramLabel = "PREFIX", description = "Read only URLs with this prefix; repeatable.")
     private @Nullable List<String> within;
+
+    @Option(
+            names = "--required",
+            paramLabel = "PATH",
+            description = "Fail, without any row, unless the documents along this property path can be read.")
+    private @Nullable String required;
 
     @Option(
             names = "--max-documents",
@@ -81,6 +106,8 @@ final class RequestOptions {
         // No line break follows, so that syntax errors keep their line numbers.
         String prologue = base == null ? "" : "BASE <" + base + "> ";
         return QueryRequest.newBuilder(prologue + readQuery())
+                .setParameters(parseParameters())
+                .setRequired(required)
                 .setSeeds(seeds)
                 .setReachability(
                         rule == null && path == null && within == null ? null : new Reachability(rule, path, within))
@@ -91,6 +118,30 @@ final class RequestOptions {
                 .setPreviewRows(previewRows)
                 .setPodCredential(credential)
                 .build();
+    }
+
+    private @Nullable Map<String, RdfTerm> parseParameters() {
+        Map<String, RdfTerm> parameters = new LinkedHashMap<>();
+        termParameters.forEach((name, term) -> parameters.put(name, parseTerm(name, term)));
+        stringParameters.forEach((name, text) -> {
+            if (parameters.put(name, RdfTerm.ofLiteral(text, null, null)) != null) {
+                throw new IllegalArgumentException("--parameter and --string-parameter both set " + name);
+            }
+        });
+        return parameters.isEmpty() ? null : parameters;
+    }
+
+    private static RdfTerm parseTerm(String name, String term) {
+        JenaSystem.init();
+        try {
+            byte[] encoded = TermEncoding.encodeNode(NodeFactoryExtra.parseNode(term));
+            return TermEncoding.decodeTerm(encoded, 0, encoded.length);
+        } catch (RiotException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "--parameter " + name
+                            + " must be <IRI>, a number or a quoted literal; for plain text use --string-parameter",
+                    e);
+        }
     }
 
     private String readQuery() {

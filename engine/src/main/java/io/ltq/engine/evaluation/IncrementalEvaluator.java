@@ -9,11 +9,8 @@ import io.ltq.engine.evaluation.planner.ResultPlan;
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import io.ltq.engine.rdf.TermDictionary;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.jena.shared.PrefixMapping;
-import org.apache.jena.sparql.core.TriplePath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,16 +151,8 @@ final class IncrementalEvaluator implements Evaluator {
 
     @Override
     public List<String> listUnmatchedPatterns() {
-        Map<TriplePath, Boolean> isMatchedBySource = new LinkedHashMap<>();
-        for (PatternTable table : dataset.getPatternTables()) {
-            TriplePath source = table.getPattern().source();
-            if (source != null) {
-                isMatchedBySource.merge(source, table.getTable().getRowCount() > 0, Boolean::logicalOr);
-            }
-        }
-        return isMatchedBySource.entrySet().stream()
-                .filter(entry -> !entry.getValue())
-                .map(entry -> PatternFormatter.formatPattern(entry.getKey(), prefixes))
+        return UnmatchedPatterns.findPatterns(dataset.getPatternTables()).stream()
+                .map(pattern -> PatternFormatter.formatPattern(pattern, prefixes))
                 .toList();
     }
 

@@ -79,6 +79,21 @@ class QueryLifeCycleTest {
         assertThat(scheduler.getElapsedMillis()).isLessThan(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        ":follows/:name, 0",
+        ":follows/(:nick|:name), 0",
+        ":follows/:alias*/:name?, 0",
+        ":follows/!:nick, 0",
+        ":follows/:nick, 1",
+        "(:follows/^:nick)+, 1"
+    })
+    void namesPathWithUnmatchedStep(String path, int expectedCount) {
+        QueryEvent.End end = Simulation.getEnd(simulation.runQuery("SELECT (COUNT(*) AS ?n) { <me> " + path + " ?o }"));
+
+        assertThat(end.unmatchedPatterns()).hasSize(expectedCount);
+    }
+
     @Test
     void limitAboveRowCountEndsComplete() {
         QueryEvent.End end = Simulation.getEnd(simulation.runQuery(NAMES_QUERY + " LIMIT 100"));

@@ -76,7 +76,7 @@ class RequiredDocumentsTest {
         web.putResponse("blocks", SimulatedWeb.createRedirect("moved"));
         web.putTurtle("moved", "<blocks> :next <page2> .");
 
-        QueryHandle query = runQuery(
+        QueryHandle query = simulation.runQuery(
                 createRequest(NAMES).setRequired(":blockList/:next*").setReachability(Reachability.ofRule(rule)));
 
         assertThat(Simulation.summarizeManifest(query))
@@ -116,7 +116,7 @@ class RequiredDocumentsTest {
     @ParameterizedTest
     @CsvSource({"LIMIT 1, 50000", "LIMIT 0, 50000", "'', 2"})
     void readsRequiredDocumentsDespiteLimitOrBudget(String modifier, int maxDocuments) {
-        QueryHandle query = runQuery(createRequest(NAMES + modifier).setMaxDocuments(maxDocuments));
+        QueryHandle query = simulation.runQuery(createRequest(NAMES + modifier).setMaxDocuments(maxDocuments));
 
         assertThat(Simulation.summarizeManifest(query)).containsEntry("blocks", "read");
     }

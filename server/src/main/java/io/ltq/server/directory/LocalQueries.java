@@ -10,6 +10,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class LocalQueries {
     private final TimeSource time;
 
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
+    private final Map<String, CompletableFuture<Void>> registrationsById = new ConcurrentHashMap<>();
     private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
     /** When this node's own queries ended, which their logs tell only within seconds. It outlasts their retention. */
     private final Cache<String, Long> endNanosById;
@@ -83,6 +86,17 @@ public final class LocalQueries {
     synchronized QueryLocation.@Nullable Local findQuery(String queryId) {
         EndedQuery ended = endedQueries.get(queryId);
         return ended == null || ended.isExpired(time.getNanos()) ? runningQueries.get(queryId) : ended.location();
+    }
+
+    /** Declares a new query, which is running or has failed to start once {@code registration} completes. */
+    void addStartingQuery(String queryId, CompletableFuture<Void> registration) {
+        registrationsById.put(queryId, registration);
+        registration.thenRun(() -> registrationsById.remove(queryId));
+    }
+
+    /** Returns a future that is complete unless {@code queryId} is starting here. */
+    CompletableFuture<Void> awaitStart(String queryId) {
+        return registrationsById.getOrDefault(queryId, CompletableFuture.completedFuture(null));
     }
 
     void addRunningQuery(QueryLocation.Local location) {

@@ -21,7 +21,8 @@ import java.util.function.Function;
  * Thread-safe; no method blocks.
  *
  * <p>Invariant: the lookups of one id that miss in memory run one at a time. Concurrent resumes therefore cause one
- * takeover, and no lookup can mistake a log that this node has just claimed for one that it has abandoned.
+ * takeover, and no lookup can mistake a log that this node has just claimed for one that it has abandoned. For
+ * the same reason a lookup waits for a query that is starting here, whose id an idempotency key may have revealed.
  */
 public final class QueryDirectory {
     private record Lookup(String queryId, Identity identity, QueryIntent intent) {}
@@ -46,7 +47,9 @@ public final class QueryDirectory {
      */
     public CompletableFuture<QueryLocation> locateQuery(String queryId, Identity identity, QueryIntent intent) {
         Lookup lookup = new Lookup(queryId, identity, intent);
-        return searchMemory(lookup, this::enqueueLogSearch)
+        return localQueries
+                .awaitStart(queryId)
+                .thenCompose(unused -> searchMemory(lookup, this::enqueueLogSearch))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) ? createNotFound() : failure));
     }

@@ -58,15 +58,28 @@ public final class QueryLauncher {
 
     /** Starts an admitted query. The future completes once its id survives a crash of this node. */
     public CompletableFuture<QueryHandle> startQuery(
-            QueryRequest request, Identity identity, AdmissionController.Permit permit) {
+            QueryRequest request, Identity identity, AdmissionController.Permit permit, IdReservation reservation) {
         Caller caller = createCaller(identity, request.podCredential());
         CredentialUpdater updater = new CredentialUpdater(caller.credential());
+        CompletableFuture<Void> registration = new CompletableFuture<>();
         CompletableFuture<QueryHandle> start = prepareQuery(request)
-                .thenCompose(prepared -> cluster.logStore()
-                        .createLog()
+                .thenCompose(prepared -> createReservedLog(reservation, registration)
                         .thenCompose(log -> decorateEngine(permit, updater)
                                 .startQuery(prepared, log.queryId(), caller, log.log())));
-        return registerQuery(start, permit, updater, "submission");
+        return registerQuery(start, permit, updater, "submission")
+                .whenComplete((query, failure) -> registration.complete(null));
+    }
+
+    private CompletableFuture<QueryLogStore.WritableLog> createReservedLog(
+            IdReservation reservation, CompletableFuture<Void> registration) {
+        return cluster.logStore().createLog().thenCompose(log -> {
+            localQueries.addStartingQuery(log.queryId(), registration);
+            return reservation.reserveId(log.queryId()).thenApply(unused -> log).whenComplete((unused, failure) -> {
+                if (failure != null) {
+                    log.log().close();
+                }
+            });
+        });
     }
 
     /** Claims an interrupted query of {@code identity} from {@code writer}, and resumes or cancels it. */

@@ -10,6 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
@@ -29,8 +30,8 @@ public final class Forwarder {
     /** A node of a large cluster uses each peer rarely, and a TLS handshake would delay the query's first row. */
     private static final int KEEP_ALIVE_SECONDS = 120;
 
-    private static final List<String> REQUEST_HEADERS =
-            List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID", PodCredential.HEADER_NAME);
+    private static final List<String> REQUEST_HEADERS = List.of(
+            "Authorization", "Accept", "Content-Type", "Last-Event-ID", "Idempotency-Key", PodCredential.HEADER_NAME);
 
     private final HttpClient client;
     private final Membership membership;
@@ -60,9 +61,25 @@ public final class Forwarder {
 
     /** Returns the body of a GET of {@code path} from {@code member}, on behalf of the sender of {@code call}. */
     public Future<Buffer> fetchBody(ApiCall call, Member member, String path) {
-        return client.request(createRequestOptions(call, member).setURI(path).setIdleTimeout(FETCH_TIMEOUT_MILLIS))
-                .compose(request ->
-                        request.send().expecting(HttpResponseExpectation.SC_OK).compose(HttpClientResponse::body))
+        return exchangeBodies(createRequestOptions(call, member).setURI(path), Buffer.buffer());
+    }
+
+    /** Returns the body of the response to a POST that this node sends to {@code member} on its own behalf. */
+    public Future<Buffer> postBody(Member member, String path, Buffer body) {
+        return exchangeBodies(
+                new RequestOptions()
+                        .setHost(member.host())
+                        .setPort(member.forwardPort())
+                        .setMethod(HttpMethod.POST)
+                        .setURI(path),
+                body);
+    }
+
+    private Future<Buffer> exchangeBodies(RequestOptions options, Buffer body) {
+        return client.request(options.setIdleTimeout(FETCH_TIMEOUT_MILLIS))
+                .compose(request -> request.send(body)
+                        .expecting(HttpResponseExpectation.SC_OK)
+                        .compose(HttpClientResponse::body))
                 .timeout(FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 

@@ -1,27 +1,28 @@
 package io.ltq.server.queries;
 
+import static io.ltq.server.queries.QueryRouter.TAKEOVER_TIMEOUT;
+
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
-import io.ltq.cluster.Member;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.Identity;
-import io.ltq.server.directory.QueryDirectory;
+import io.ltq.server.directory.IdReservation;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.http.ApiCall;
-import io.ltq.server.http.Forwarder;
 import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.Parameters;
 import io.ltq.server.http.ResponsePump;
+import io.ltq.server.idempotency.IdempotencyKey;
+import io.ltq.server.idempotency.KeyRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /v1/queries}. Thread-safe; each call stays on its event loop. */
 public final class QueryEndpoints {
-    /** How long a call waits for a failed node's removal and the takeover, rather than send the client a 503. */
-    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(3);
-
     private static final int DEFAULT_PAGE_SIZE = 20;
 
     /** The body of a resume. */
@@ -39,15 +37,15 @@ public final class QueryEndpoints {
 
     private final Authenticator authenticator;
     private final QuerySubmitter submitter;
-    private final QueryDirectory directory;
-    private final Forwarder forwarder;
+    private final KeyedSubmitter keyedSubmitter;
+    private final QueryRouter queryRouter;
 
     public QueryEndpoints(
-            Authenticator authenticator, QuerySubmitter submitter, QueryDirectory directory, Forwarder forwarder) {
+            Authenticator authenticator, QuerySubmitter submitter, QueryRouter queryRouter, KeyRegistry keys) {
         this.authenticator = authenticator;
         this.submitter = submitter;
-        this.directory = directory;
-        this.forwarder = forwarder;
+        this.queryRouter = queryRouter;
+        keyedSubmitter = new KeyedSubmitter(submitter, queryRouter, keys);
     }
 
     public static String formatQueryPath(QueryHandle query) {
@@ -64,15 +62,24 @@ public final class QueryEndpoints {
     }
 
     private Future<?> submitQuery(ApiCall call) {
+        Function<QueryHandle, Future<Void>> responder = query -> {
+            call.getResponse().setStatusCode(201).putHeader(HttpHeaders.LOCATION, formatQueryPath(query));
+            return EventSource.streamEvents(call, query, 0);
+        };
+        if (call.getRequest().headers().contains(IdempotencyKey.HEADER)) {
+            return authenticateUser(call)
+                    .compose(identity ->
+                            keyedSubmitter.submitQuery(call, identity, call.decodeJson(QueryRequest.class), responder));
+        }
         submitter.requireCapacity(call);
         return authenticateUser(call)
                 .compose(identity -> submitter.submitQuery(
-                        call, identity, call.decodeJson(QueryRequest.class), TAKEOVER_TIMEOUT, query -> {
-                            call.getResponse()
-                                    .setStatusCode(201)
-                                    .putHeader(HttpHeaders.LOCATION, formatQueryPath(query));
-                            return EventSource.streamEvents(call, query, 0);
-                        }));
+                        call,
+                        identity,
+                        call.decodeJson(QueryRequest.class),
+                        IdReservation.NONE,
+                        TAKEOVER_TIMEOUT,
+                        responder));
     }
 
     private Future<?> resumeQuery(ApiCall call) {
@@ -146,14 +153,8 @@ public final class QueryEndpoints {
             Identity identity,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
-        Identity owner = bindIdentity(identity, call, intent);
-        return call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> {
-            Future<QueryLocation> lookup =
-                    call.adaptFuture(directory.locateQuery(call.getPathParameter("id"), owner, intent));
-            return lookup.compose(location -> location instanceof QueryLocation.Remote remote
-                    ? forwardCall(call, remote.member())
-                    : responder.apply((QueryLocation.Local) location));
-        });
+        return queryRouter.routeCall(
+                call, call.getPathParameter("id"), bindIdentity(identity, call, intent), intent, responder);
     }
 
     /** The header wins, so that a resume can replace the credential to which the query belongs. */
@@ -161,13 +162,6 @@ public final class QueryEndpoints {
         String header = call.getRequest().getHeader(PodCredential.HEADER_NAME);
         return identity.bindTo(header == null ? null : JsonBodies.decodeObject(header, PodCredential.class))
                 .bindTo(intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null);
-    }
-
-    private Future<Void> forwardCall(ApiCall call, Member writer) {
-        if (call.isForwarded()) {
-            throw new LtqException(ErrorCode.UNAVAILABLE, "the query has moved to node " + writer.nodeId());
-        }
-        return forwarder.forwardCall(call, writer, TAKEOVER_TIMEOUT);
     }
 
     private Future<Identity> authenticateUser(ApiCall call) {

@@ -8,6 +8,7 @@ import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.Submission;
 import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.IdReservation;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ApiCall;
@@ -59,13 +60,15 @@ public final class QuerySubmitter {
             ApiCall call,
             Identity identity,
             QueryRequest request,
+            IdReservation reservation,
             Duration headerTimeout,
             Function<QueryHandle, Future<Void>> responder) {
         Submission submission =
                 Submission.of(Objects.requireNonNullElseGet(identity.user(), call::getClientAddress), request);
         Supplier<Future<?>> localSubmission = () -> call.retryWhileUnavailable(
                 readiness.isDraining() ? Duration.ZERO : READINESS_TIMEOUT,
-                () -> startQuery(call, identity, request, submission).compose(responder));
+                () -> startQuery(call, identity, request, reservation, submission)
+                        .compose(responder));
         Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);
         if (peer == null) {
             return localSubmission.get();
@@ -77,28 +80,29 @@ public final class QuerySubmitter {
     }
 
     private Future<QueryHandle> startQuery(
-            ApiCall call, Identity identity, QueryRequest request, Submission submission) {
+            ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
         readiness.requireReady();
         if (!admission.containsTemplate(submission)) {
             return call.adaptFuture(launcher.prepareQuery(request)).compose(prepared -> {
                 admission.addTemplate(submission, prepared);
-                return admitQuery(call, identity, request, submission);
+                return admitQuery(call, identity, request, reservation, submission);
             });
         }
-        return admitQuery(call, identity, request, submission);
+        return admitQuery(call, identity, request, reservation, submission);
     }
 
     private Future<QueryHandle> admitQuery(
-            ApiCall call, Identity identity, QueryRequest request, Submission submission) {
+            ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
         boolean awaitingEstimate = admission.isAwaitingEstimate(submission);
         if (awaitingEstimate && call.mayRetry(ESTIMATE_TIMEOUT)) {
-            return call.awaitRetryInterval().compose(unused -> startQuery(call, identity, request, submission));
+            return call.awaitRetryInterval()
+                    .compose(unused -> startQuery(call, identity, request, reservation, submission));
         }
         AdmissionController.Permit permit = awaitingEstimate ? null : admission.tryAdmitQuery(submission);
         if (permit == null) {
             throw new LtqException(
                     ErrorCode.BUSY, "the cluster has no capacity for another query of this user now; retry later");
         }
-        return call.adaptFuture(launcher.startQuery(request, identity, permit));
+        return call.adaptFuture(launcher.startQuery(request, identity, permit, reservation));
     }
 }

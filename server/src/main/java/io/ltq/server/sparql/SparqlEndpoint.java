@@ -6,6 +6,7 @@ import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Authenticator;
+import io.ltq.server.directory.IdReservation;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ResponseOutputStream;
 import io.ltq.server.queries.QueryEndpoints;
@@ -72,6 +73,7 @@ public final class SparqlEndpoint {
                             call,
                             identity,
                             request,
+                            IdReservation.NONE,
                             MAX_FAULT_DELAY.plusMillis(request.timeoutMs()),
                             query -> awaitResults(call, query));
                 });

@@ -84,6 +84,39 @@ class LimitTest {
     }
 
     @Test
+    void refusesAQueryWhoseIrisExpandToGigabytes() {
+        String sparql =
+                "PREFIX p: <urn:" + "a".repeat(120_000) + "> ASK { VALUES ?v { " + "p:a ".repeat(30_000) + "} }";
+
+        List<QueryRecord> records = Threads.runConcurrently(20, index -> runQuery(sparql, getOrigin()));
+
+        assertThat(records).extracting(record -> record.failure().code()).containsOnly(ErrorCode.REQUEST_TOO_LARGE);
+    }
+
+    @Test
+    void stopsAnEndlessEvaluationAtItsTimeoutOrOnCancel() {
+        LtqClient client = cluster.createClient();
+        QueryRequest.Builder request = QueryRequest.newBuilder(
+                        "SELECT (COUNT(*) AS ?n) { ?s ?p ?a, ?b, ?c, ?d, ?e, ?f, ?g }")
+                .setSeeds(List.of(publishNumbers(100)));
+
+        assertThat(PromiseAssertions.readEvents(
+                        client.submitQuery(request.setTimeoutMs(2_000).build())))
+                .last()
+                .asString()
+                .contains("CPU_LIMIT_EXCEEDED", "timeoutMs=2000");
+
+        try (QueryStream stream =
+                client.submitQuery(request.setTimeoutMs(600_000).build())) {
+            String id = ((QueryEvent.Accepted) stream.readEvent()).id();
+            Conditions.waitUntil(
+                    "the document is read", () -> client.getStatus(id).documentsRead() == 1);
+            client.cancelQuery(id);
+            assertThat(PromiseAssertions.readEvents(stream)).last().asString().contains("CANCELLED");
+        }
+    }
+
+    @Test
     void endsConcurrentCrossProductsAtTheMemoryLimit() {
         String seed = publishNumbers(1_000);
         String sparql = "SELECT ?a ?b ?c (COUNT(*) AS ?count) { ?s ?p ?a, ?b, ?c } GROUP BY ?a ?b ?c";

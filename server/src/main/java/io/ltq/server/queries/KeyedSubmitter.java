@@ -1,0 +1,129 @@
+package io.ltq.server.queries;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.QueryRequest;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.Failures;
+import io.ltq.server.directory.QueryIntent;
+import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.idempotency.IdempotencyKey;
+import io.ltq.server.idempotency.KeyRegistry;
+import io.vertx.core.Future;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Submits a request with an {@code Idempotency-Key}, or replays the query to which the key is bound. Thread-safe.
+ *
+ * <p>Nearly every key is new, so a request is first treated as a new query. Its key is bound after admission and
+ * compilation, so that a refusal binds none, and before the first fetch, so that a repetition costs the pods nothing.
+ */
+final class KeyedSubmitter {
+    private final QuerySubmitter submitter;
+    private final QueryRouter router;
+    private final KeyRegistry keys;
+
+    KeyedSubmitter(QuerySubmitter submitter, QueryRouter router, KeyRegistry keys) {
+        this.submitter = submitter;
+        this.router = router;
+        this.keys = keys;
+    }
+
+    /** {@code responder} sends the response if the query, new or not, is on this node. */
+    Future<?> submitQuery(
+            ApiCall call, Identity identity, QueryRequest request, Function<QueryHandle, Future<Void>> responder) {
+        return new KeyedCall(call, identity.bindTo(request.podCredential()), request, responder).submitQuery();
+    }
+
+    /** Keeps a query from starting because its key belongs to {@link #queryId}. */
+    private static final class KeyBoundException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        final String queryId;
+
+        KeyBoundException(String queryId) {
+            super(null, null, false, false);
+            this.queryId = queryId;
+        }
+    }
+
+    private final class KeyedCall {
+        private final ApiCall call;
+        private final Identity owner;
+        private final QueryRequest request;
+        private final Function<QueryHandle, Future<Void>> responder;
+        private final IdempotencyKey key;
+
+        /** The bound queries that have expired or never started. Each repetition of the submission adds one. */
+        private final Set<String> staleIds = ConcurrentHashMap.newKeySet();
+
+        KeyedCall(ApiCall call, Identity owner, QueryRequest request, Function<QueryHandle, Future<Void>> responder) {
+            this.call = call;
+            this.owner = owner;
+            this.request = request;
+            this.responder = responder;
+            key = IdempotencyKey.parseKey(call.getRequest().headers().getAll(IdempotencyKey.HEADER), owner.owner());
+        }
+
+        Future<Void> submitQuery() {
+            return Future.succeededFuture()
+                    .compose(unused -> submitter
+                            .submitQuery(call, owner, request, this::reserveId, QueryRouter.TAKEOVER_TIMEOUT, responder)
+                            .<Void>mapEmpty())
+                    .recover(this::handleRefusal);
+        }
+
+        private CompletableFuture<Void> reserveId(String queryId) {
+            return keys.bindKey(key, queryId, Duration.ofMillis(request.timeoutMs()), staleIds)
+                    .thenAccept(boundId -> {
+                        if (!boundId.equals(queryId)) {
+                            throw new KeyBoundException(boundId);
+                        }
+                    });
+        }
+
+        /** A repetition is a resume, and so never gets {@code busy}. */
+        private Future<Void> handleRefusal(Throwable failure) {
+            if (Failures.unwrapFailure(failure) instanceof KeyBoundException bound) {
+                return replayQuery(bound.queryId);
+            }
+            if (!Failures.hasCode(failure, ErrorCode.BUSY)) {
+                return Future.failedFuture(failure);
+            }
+            return call.adaptFuture(keys.findQueryId(key, staleIds))
+                    .otherwise(Optional.empty())
+                    .compose(queryId -> queryId.map(this::replayQuery).orElseGet(() -> Future.failedFuture(failure)));
+        }
+
+        /** Compares the requests before the resume, which would take the query over or replace its credential. */
+        private Future<Void> replayQuery(String queryId) {
+            return router.routeCall(call, queryId, owner, new QueryIntent.Read(), this::resumeQuery)
+                    .<Void>mapEmpty()
+                    .recover(failure -> Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) && staleIds.add(queryId)
+                            ? submitQuery()
+                            : Future.failedFuture(failure));
+        }
+
+        private Future<Void> resumeQuery(QueryLocation.Local found) {
+            if (!found.query().getRequest().equals(request.withoutCredential())) {
+                throw new LtqException(
+                        ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                        "this " + IdempotencyKey.HEADER + " belongs to a query with another body; send a new key");
+            }
+            return router.routeCall(
+                            call,
+                            found.query().getAccepted().id(),
+                            owner,
+                            new QueryIntent.Resume(request.podCredential()),
+                            local -> responder.apply(local.query()))
+                    .mapEmpty();
+        }
+    }
+}
