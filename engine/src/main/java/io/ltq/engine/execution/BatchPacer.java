@@ -1,59 +1,55 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.traversal.Traversal;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a query's responses and rows wait for more of their kind. A slice starts with cold caches, and each
- * batch of requests or rows costs system calls, so fewer and larger batches are cheaper; see journal/executor-cost.md.
+ * Decides when a query's background work and rows wait for more of their kind. A slice starts with cold caches, and each
+ * batch of requests or rows costs packets, so fewer and larger batches are cheaper; see journal/executor-cost.md.
  *
- * <p>Nothing waits before the client has a row or a preview, and no wait exceeds a fixed fraction of the query's age.
- * {@link #onResponse} is thread-safe; the other methods are called from a slice.
+ * <p>Requests and responses that may add rows never wait, nothing waits before the client has a row or a preview, and
+ * no wait exceeds a fixed fraction of the query's age. Confined to the query's thread.
  */
 final class BatchPacer {
     /** With fewer open requests, a batch would be small, and the last hops of the query would pay for it. */
-    static final int MIN_OPEN_REQUESTS = 64;
+    private static final int MIN_OPEN_REQUESTS = 64;
 
-    private static final long MAX_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long MAX_BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int AGE_PER_RESPONSE_DELAY = 64;
+    private static final int AGE_PER_BACKGROUND_DELAY = 24;
     private static final int AGE_PER_COMMIT_DELAY = 48;
 
     private final SliceScheduler scheduler;
     private final QueryTimings timings;
-    /** True only while a timer guarantees another slice. */
-    private volatile boolean isDeferringResponses;
-
-    private long batchDueAtNanos;
+    private final Traversal traversal;
+    private long backgroundDueAtNanos;
     private long commitDueAtNanos;
 
-    BatchPacer(SliceScheduler scheduler, QueryTimings timings) {
+    BatchPacer(SliceScheduler scheduler, QueryTimings timings, Traversal traversal) {
         this.scheduler = scheduler;
         this.timings = timings;
-        batchDueAtNanos = timings.getNowNanos();
-        commitDueAtNanos = batchDueAtNanos;
+        this.traversal = traversal;
+        commitDueAtNanos = timings.getNowNanos();
     }
 
-    /** Ensures a slice for a response that has been queued. */
-    void onResponse() {
-        if (!isDeferringResponses) {
-            scheduler.wakeUp();
+    void resumeBackgroundIfDue() {
+        if (traversal.isBackgroundPaused() && isDue(backgroundDueAtNanos)) {
+            traversal.setBackgroundPaused(false);
         }
     }
 
-    /**
-     * Starts a batch interval if {@code shouldDefer} and none is running. The caller must check for queued responses
-     * afterwards, because those that arrived during an interval have caused no wake-up.
-     */
-    void paceResponses(boolean shouldDefer) {
-        if (isDue(batchDueAtNanos)) {
-            if (!shouldDefer) {
-                isDeferringResponses = false;
-                return;
-            }
-            batchDueAtNanos = computeDueTime(AGE_PER_RESPONSE_DELAY, MAX_RESPONSE_DELAY_NANOS);
-            isDeferringResponses = true;
+    /** Ends a slice. Starts a pause if {@code mayPause} and the last batch is done, and ensures a slice at its end. */
+    void paceBackground(boolean mayPause) {
+        if (mayPause
+                && !traversal.isBackgroundPaused()
+                && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS
+                && traversal.hasFinishedBackgroundBatch()) {
+            backgroundDueAtNanos = computeDueTime(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
+            traversal.setBackgroundPaused(true);
         }
-        scheduler.wakeUpAt(batchDueAtNanos);
+        if (traversal.isBackgroundPaused()) {
+            scheduler.wakeUpAt(backgroundDueAtNanos);
+        }
     }
 
     /** Returns whether pending rows may be appended now. If not, a slice starts when they may. */

@@ -59,7 +59,6 @@ final class QueryPipeline {
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
-    private boolean hasTraversedInSlice;
     private long fullRoundCount;
     private long baseDeadlineNanos;
     private long engineDelayNanos;
@@ -80,9 +79,9 @@ final class QueryPipeline {
                 context.createFetchContext(),
                 logged.header().acceptedAtMillis());
         SliceScheduler scheduler = context.scheduler();
-        pacer = new BatchPacer(scheduler, timings);
         traversal = new Traversal(
-                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), pacer::onResponse);
+                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), scheduler::wakeUp);
+        pacer = new BatchPacer(scheduler, timings, traversal);
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
@@ -107,11 +106,11 @@ final class QueryPipeline {
             timings.finishActivity(QueryTimings.Activity.LOGGING);
             return true;
         }
+        pacer.resumeBackgroundIfDue();
         if (traversal.hasWork()) {
             traversal.runSteps(STEPS_PER_ROUND);
             timings.finishActivity(QueryTimings.Activity.TRAVERSAL);
             hasEvaluatorWork = true;
-            hasTraversedInSlice = true;
             previews.markStale();
             checkOrdinaryCost(traversal.getGuardStepCount());
         }
@@ -156,8 +155,7 @@ final class QueryPipeline {
         if (context.committer().getPendingBytes() > 0 && context.committer().hasStartedRequiredCommit()) {
             commitRows();
         }
-        pacer.paceResponses(shouldDeferResponses());
-        hasTraversedInSlice = false;
+        pacer.paceBackground(phase == Phase.TRAVERSING && (hasFoundRow || previews.hasPublishedRows()));
         return hasUnsentRequests || hasWork();
     }
 
@@ -210,13 +208,6 @@ final class QueryPipeline {
                 || traversal.hasWork()
                 || phase == Phase.CLOSING
                 || context.committer().isCommitting();
-    }
-
-    private boolean shouldDeferResponses() {
-        return phase == Phase.TRAVERSING
-                && hasTraversedInSlice
-                && (hasFoundRow || previews.hasPublishedRows())
-                && traversal.getOpenRequestCount() >= BatchPacer.MIN_OPEN_REQUESTS;
     }
 
     private void runEvaluator() {
@@ -292,9 +283,12 @@ final class QueryPipeline {
             stopFetching(Reason.CANCELLED);
         } else if (!isPastDeadline()) {
             return sendRequests();
-        } else if (!traversal.hasWork()) {
+        } else {
             // Responses that have arrived are read first: a busy thread must not cost the query a document.
-            stopFetching(Reason.DEADLINE);
+            traversal.setBackgroundPaused(false);
+            if (!traversal.hasWork()) {
+                stopFetching(Reason.DEADLINE);
+            }
         }
         return false;
     }

@@ -147,7 +147,7 @@ public final class Traversal {
         while (openedCount < REQUESTS_PER_BATCH && !extractor.hasWork() && openNextRequest()) {
             openedCount++;
         }
-        int backgroundCount = loader.hasForegroundResults()
+        int backgroundCount = loader.hasForegroundResults() || isBackgroundPaused()
                 ? 0
                 : Math.min(unsentBackgroundDocuments.size(), BACKGROUND_REQUESTS_PER_BATCH);
         for (int count = 0; count < backgroundCount; count++) {
@@ -156,7 +156,21 @@ public final class Traversal {
         if (openedCount + backgroundCount > 0) {
             loader.flushRequests();
         }
-        return openedCount == REQUESTS_PER_BATCH || !unsentBackgroundDocuments.isEmpty();
+        return openedCount == REQUESTS_PER_BATCH || (!unsentBackgroundDocuments.isEmpty() && !isBackgroundPaused());
+    }
+
+    /** While paused, background requests are not sent, and their responses are not work and cause no wake-up. */
+    public void setBackgroundPaused(boolean isPaused) {
+        loader.setBackgroundPaused(isPaused);
+    }
+
+    public boolean isBackgroundPaused() {
+        return loader.isBackgroundPaused();
+    }
+
+    /** Returns whether there has been background work since the last pause, and none is left. */
+    public boolean hasFinishedBackgroundBatch() {
+        return unsentBackgroundDocuments.isEmpty() && loader.hasFinishedBackgroundBatch();
     }
 
     /** Reports that the evaluator has no work, so that it can tell which of the links found so far may add rows. */

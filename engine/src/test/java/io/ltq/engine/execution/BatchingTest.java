@@ -6,6 +6,8 @@ import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,11 +39,37 @@ class BatchingTest {
             int offset = friend - firstNamedFriend;
             scheduler.runUntil(() -> query.getRowCount() > offset);
             assertThat(scheduler.getElapsedMillis() - SEED_DELAY_MILLIS - friend)
-                    .isLessThanOrEqualTo(20 + 35);
+                    .isLessThanOrEqualTo(35);
         }
         simulation.finishQuery(query);
         assertThat(scheduler.getElapsedMillis()).isEqualTo(SEED_DELAY_MILLIS + FRIEND_COUNT - 1);
         assertThat(log.getRecords()).hasSizeLessThan(25);
+    }
+
+    @Test
+    void batchesBackgroundResponsesAndReadsThemAtTheDeadline() {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", FRIEND_COUNT));
+        web.setGenerator(path -> SimulatedWeb.createTurtle(
+                "<%s> :name '%s'; :like <like/%s> .".formatted(path, path.equals("0") ? "Match" : "Other", path)));
+        // The last like that arrives does so 1 ms before the deadline, in the middle of a batch interval.
+        web.setDelayMillis(path -> path.startsWith("like/") ? 2_000 + Integer.parseInt(path.substring(5)) : 500);
+        QueryHandle query = simulation.startQuery(
+                Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name FILTER(?name = 'Match') "
+                                + "OPTIONAL { ?f :like ?like . ?like :name ?likeName } }")
+                        .setTimeoutMs(3_451),
+                log);
+        scheduler.advanceMillis(3_000 - scheduler.getElapsedMillis());
+
+        Set<Long> readCounts = new HashSet<>();
+        for (int millis = 0; millis < 400; millis++) {
+            readCounts.add(simulation.getEngine().getStatistics().getDocumentsRead());
+            scheduler.advanceMillis(1);
+        }
+
+        assertThat(readCounts).hasSizeBetween(4, 6);
+        assertThat(Simulation.summarizeManifest(simulation.finishQuery(query)))
+                .containsEntry("like/450", "read")
+                .containsEntry("like/452", "deadline");
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class DocumentLoader {
     private final BatchParser parser;
     private final BodyLoader bodyLoader;
     private final Prefetcher prefetcher = new Prefetcher();
+    private boolean hasBackgroundBatch;
 
     /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, whenever {@link #hasWork} becomes true. */
     public DocumentLoader(
@@ -48,6 +49,22 @@ public final class DocumentLoader {
     /** Queues a request until {@link #flushRequests}. */
     public void requestDocument(int documentIndex, int urlTerm, FetchPriority priority) {
         requester.requestDocument(documentIndex, urlTerm, priority);
+        hasBackgroundBatch |= priority == FetchPriority.BACKGROUND;
+    }
+
+    /** While paused, background responses accumulate: they are not work, and cause no wake-up. */
+    public void setBackgroundPaused(boolean isPaused) {
+        requester.getBackgroundResults().setPaused(isPaused);
+        hasBackgroundBatch &= !isPaused;
+    }
+
+    public boolean isBackgroundPaused() {
+        return requester.getBackgroundResults().isPaused();
+    }
+
+    /** Returns whether background documents were requested or read since the last pause, and no response is left. */
+    public boolean hasFinishedBackgroundBatch() {
+        return hasBackgroundBatch && !requester.getBackgroundResults().hasResults();
     }
 
     /** See {@link FetchSession#reserveSlice}. */
@@ -85,9 +102,14 @@ public final class DocumentLoader {
             requester.getCompletions().runTask();
             return STEPS_PER_RESULT + parser.finishBatch();
         }
-        ResultQueue results =
-                hasForegroundResults() ? requester.getForegroundResults() : requester.getBackgroundResults();
-        return results.hasResults() ? acceptResults(results) : STEPS_PER_RESULT + bodyLoader.copyTriples();
+        if (hasForegroundResults()) {
+            return acceptResults(requester.getForegroundResults());
+        }
+        if (bodyLoader.hasTriplesToCopy()) {
+            return STEPS_PER_RESULT + bodyLoader.copyTriples();
+        }
+        hasBackgroundBatch = true;
+        return acceptResults(requester.getBackgroundResults());
     }
 
     /** Returns the time by which the engine itself, through a fault or other queries' use of it, delayed the query. */

@@ -2,9 +2,8 @@ package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchResult;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,26 +11,26 @@ import org.jspecify.annotations.Nullable;
  * producers, because walking a linked queue that another core has written costs a dependent cache miss per element.
  */
 final class ResultQueue implements FetchListener {
-    /** Results and their request ids, in order of arrival. */
-    private static final class Buffer {
-        final IntArrayList requestIds = new IntArrayList();
-        final List<FetchResult> results = new ArrayList<>();
-
-        void clearResults() {
-            requestIds.clear();
-            results.clear();
-        }
-    }
+    private static final int INITIAL_CAPACITY = 16;
 
     /** Replaces a consumed result, so that its body can be collected. */
     private static final FetchResult CONSUMED = new FetchResult.Absent(0);
 
-    private Buffer producerBuffer = new Buffer();
-    private volatile boolean hasProducedResults;
+    // A monitor would be inflated by the first contention, and an inflated one costs a table lookup on every use.
+    private final ReentrantLock lock = new ReentrantLock();
+    private int[] producedIds = new int[INITIAL_CAPACITY];
+    private FetchResult[] producedResults = new FetchResult[INITIAL_CAPACITY];
+    private int producedCount;
     /** Null once closed. */
-    private volatile @Nullable Runnable wakeUpAction;
+    private @Nullable Runnable wakeUpAction;
 
-    private Buffer consumerBuffer = new Buffer();
+    // A producer writes the first and then reads the second, and the consumer does the reverse, so one sees the other.
+    private volatile boolean hasProducedResults;
+    private volatile boolean isPaused;
+
+    private int[] requestIds = new int[INITIAL_CAPACITY];
+    private FetchResult[] results = new FetchResult[INITIAL_CAPACITY];
+    private int resultCount;
     private int position;
 
     ResultQueue(Runnable wakeUpAction) {
@@ -41,61 +40,95 @@ final class ResultQueue implements FetchListener {
     @Override
     public void onResult(int requestId, FetchResult result) {
         Runnable action;
-        synchronized (this) {
+        lock.lock();
+        try {
             action = wakeUpAction;
             if (action == null) {
                 return;
             }
-            producerBuffer.requestIds.add(requestId);
-            producerBuffer.results.add(result);
-            if (hasProducedResults) {
+            if (producedCount == producedIds.length) {
+                producedIds = Arrays.copyOf(producedIds, 2 * producedCount);
+                producedResults = Arrays.copyOf(producedResults, 2 * producedCount);
+            }
+            producedIds[producedCount] = requestId;
+            producedResults[producedCount] = result;
+            if (producedCount++ > 0) {
                 // The consumer takes this result together with the one whose producer runs the action.
                 return;
             }
             hasProducedResults = true;
+        } finally {
+            lock.unlock();
         }
-        action.run();
+        if (!isPaused) {
+            action.run();
+        }
+    }
+
+    /** While paused, new results cause no wake-up and are not visible. Check {@link #hasResults} after resuming. */
+    void setPaused(boolean shouldPause) {
+        isPaused = shouldPause;
+    }
+
+    boolean isPaused() {
+        return isPaused;
     }
 
     boolean hasResults() {
-        return position < consumerBuffer.results.size() || hasProducedResults;
+        return position < resultCount || (hasProducedResults && !isPaused);
     }
 
     /** Returns the number of results that can be peeked at, which is positive if {@link #hasResults}. */
     int acquireResults() {
-        if (position == consumerBuffer.results.size()) {
+        if (position == resultCount) {
             swapBuffers();
         }
-        return consumerBuffer.results.size() - position;
+        return resultCount - position;
     }
 
     int peekRequestId(int distance) {
-        return consumerBuffer.requestIds.getInt(position + distance);
+        return requestIds[position + distance];
     }
 
     FetchResult peekResult(int distance) {
-        return consumerBuffer.results.get(position + distance);
+        return results[position + distance];
     }
 
     FetchResult removeResult() {
-        return consumerBuffer.results.set(position++, CONSUMED);
+        FetchResult result = results[position];
+        results[position++] = CONSUMED;
+        return result;
     }
 
     /** Discards the queued results and all later ones. */
-    synchronized void close() {
-        wakeUpAction = null;
-        producerBuffer.clearResults();
-        swapBuffers();
+    void close() {
+        lock.lock();
+        try {
+            wakeUpAction = null;
+            Arrays.fill(producedResults, CONSUMED);
+            Arrays.fill(results, CONSUMED);
+            producedCount = 0;
+            swapBuffers();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void swapBuffers() {
-        Buffer consumed = consumerBuffer;
-        consumed.clearResults();
+        int[] consumedIds = requestIds;
+        FetchResult[] consumedResults = results;
         position = 0;
-        synchronized (this) {
-            consumerBuffer = producerBuffer;
-            producerBuffer = consumed;
+        lock.lock();
+        try {
+            requestIds = producedIds;
+            results = producedResults;
+            resultCount = producedCount;
+            producedIds = consumedIds;
+            producedResults = consumedResults;
+            producedCount = 0;
             hasProducedResults = false;
+        } finally {
+            lock.unlock();
         }
     }
 }
