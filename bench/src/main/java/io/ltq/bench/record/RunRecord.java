@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -146,29 +145,41 @@ public final class RunRecord {
         return Arrays.stream(computeIncreases(counter, range)).sum();
     }
 
-    /** Applies {@code mapper} to every query record in parallel, holding only a few records in memory at a time. */
+    /**
+     * Applies {@code mapper} to every query record in parallel and in no particular order. Each thread holds one record
+     * at a time, and the threads start at different files, so that decompression is parallel too.
+     */
     public <T> List<T> mapQueries(Function<QueryRecord, T> mapper) throws IOException, InterruptedException {
         Runtime runtime = Runtime.getRuntime();
         int threadCount =
                 (int) Math.max(1, Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_BYTES_PER_THREAD));
         ExecutorService pool = Executors.newFixedThreadPool(threadCount);
-        Semaphore permits = new Semaphore(2 * threadCount);
-        List<CompletableFuture<T>> results = new ArrayList<>();
+        List<BufferedReader> readers = new ArrayList<>();
         try {
             for (Path file : queryFiles) {
-                try (BufferedReader reader = openLines(file)) {
-                    for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                        permits.acquire();
-                        results.add(CompletableFuture.completedFuture(line)
-                                .thenApplyAsync(mapper.compose(RunRecord::parseQuery), pool)
-                                .whenComplete((result, failure) -> permits.release()));
-                    }
-                }
+                readers.add(openLines(file));
             }
-            return results.stream().map(CompletableFuture::join).toList();
+            List<CompletableFuture<List<T>>> results = IntStream.range(0, threadCount)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(() -> mapLines(readers, index, mapper), pool))
+                    .toList();
+            return results.stream().flatMap(result -> result.join().stream()).toList();
         } finally {
             pool.shutdownNow();
+            for (BufferedReader reader : readers) {
+                reader.close();
+            }
         }
+    }
+
+    /** {@link BufferedReader#readLine} is atomic, so threads may share a reader. */
+    private static <T> List<T> mapLines(List<BufferedReader> readers, int firstIndex, Function<QueryRecord, T> mapper) {
+        List<T> results = new ArrayList<>();
+        for (int offset = 0; offset < readers.size(); offset++) {
+            readers.get((firstIndex + offset) % readers.size())
+                    .lines()
+                    .forEach(line -> results.add(mapper.apply(parseQuery(line))));
+        }
+        return results;
     }
 
     private static BufferedReader openLines(Path file) throws IOException {
