@@ -20,10 +20,18 @@ final class SolidServer implements AutoCloseable {
     static final Path TOOLS_DIRECTORY = Path.of(System.getProperty("ltq.home"), "system-tests", "interop");
 
     private final PortBlock ports = PortBlock.reservePorts();
+    private final String origin;
     private final Path requestLog;
     private final Process process;
 
     SolidServer(Path directory, List<String> userNames) throws IOException {
+        this(directory, userNames, null, null);
+    }
+
+    /** Starts a server behind a proxy at {@code proxyOrigin}, whose certificate {@code caFile} issued; null for none. */
+    SolidServer(Path directory, List<String> userNames, String proxyOrigin, Path caFile) throws IOException {
+        // The server accepts a WebID without TLS only if its host is localhost.
+        origin = proxyOrigin == null ? "http://localhost:" + getPort() : proxyOrigin;
         requestLog = Files.createDirectories(directory).resolve("requests.log");
         Path seedFile = directory.resolve("seed.json");
         Json.MAPPER.writeValue(
@@ -43,6 +51,9 @@ final class SolidServer implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile());
         builder.environment().put("REQUEST_LOG", requestLog.toString());
+        if (caFile != null) {
+            builder.environment().put("NODE_EXTRA_CA_CERTS", caFile.toString());
+        }
         process = builder.start();
         Conditions.waitUntil("Community Solid Server responds", () -> !process.isAlive() || isResponding());
         if (!process.isAlive()) {
@@ -55,9 +66,12 @@ final class SolidServer implements AutoCloseable {
                 "email", userName + "@example.test", "password", "secret", "pods", List.of(Map.of("name", userName)));
     }
 
-    /** The server accepts a WebID without TLS only if its host is {@code localhost}. */
+    int getPort() {
+        return ports.getBasePort();
+    }
+
     String getOrigin() {
-        return "http://localhost:" + ports.getBasePort();
+        return origin;
     }
 
     String getUrl(String relativePath) {
@@ -97,7 +111,8 @@ final class SolidServer implements AutoCloseable {
 
     private boolean isResponding() throws IOException {
         try {
-            return fetchJson(createRequest(getUrl(".well-known/openid-configuration")))
+            return fetchJson(createRequest("http://127.0.0.1:" + getPort() + "/.well-known/openid-configuration")
+                            .header("Forwarded", "proto=" + origin.replace("://", ";host=")))
                     .has("issuer");
         } catch (CompletionException connectionFailure) {
             return false;
