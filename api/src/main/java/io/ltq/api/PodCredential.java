@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = PodCredential.Bearer.class, name = "bearer"),
     @JsonSubTypes.Type(value = PodCredential.Dpop.class, name = "dpop"),
-    @JsonSubTypes.Type(value = PodCredential.ClientCredentials.class, name = "client_credentials")
+    @JsonSubTypes.Type(value = PodCredential.ClientCredentials.class, name = "client_credentials"),
+    @JsonSubTypes.Type(value = PodCredential.Withheld.class, name = "withheld")
 })
 public sealed interface PodCredential {
     /** The request header that carries, as JSON, the credential to which an anonymous query belongs. */
@@ -54,6 +55,9 @@ public sealed interface PodCredential {
             return "ClientCredentials[redacted]";
         }
     }
+
+    /** The user has access that ltq is not given, so a private document is {@code credential_withheld}, not denied. */
+    record Withheld() implements PodCredential {}
 
     private static void requireField(@Nullable Object value, String name) {
         if (value == null) {

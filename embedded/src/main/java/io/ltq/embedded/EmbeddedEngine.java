@@ -20,7 +20,6 @@ import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +86,7 @@ public final class EmbeddedEngine implements AutoCloseable {
         String id = UUID.randomUUID().toString();
         // Nothing here says which queries share a user, so each is a user of its own.
         Caller caller = new Caller(id, credential);
-        QueryHandle query = engine.startQuery(preparedQuery, id, caller, new DiscardingLog())
+        QueryHandle query = engine.startQuery(preparedQuery, id, caller, QueryLog.DISCARDING)
                 .join();
         runningQueries.add(query);
         query.getStopFuture().thenRun(() -> runningQueries.remove(query));
@@ -109,15 +108,5 @@ public final class EmbeddedEngine implements AutoCloseable {
 
     private void stopEventLoops() {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-
-    private static final class DiscardingLog implements QueryLog {
-        @Override
-        public CompletableFuture<Void> appendRecord(byte[] record) {
-            return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
-        public void close() {}
     }
 }

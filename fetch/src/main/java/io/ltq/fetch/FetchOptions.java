@@ -118,7 +118,8 @@ public final class FetchOptions {
                 List.copyOf(bearerOrigins),
                 List.copyOf(http2Origins),
                 allowedOriginsOnly,
-                List.copyOf(uniformOrigins));
+                List.copyOf(uniformOrigins),
+                /* issuers= */ List.of());
         try {
             return PodLocator.of(policy).getPolicy();
         } catch (IllegalArgumentException e) {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param http2Origins plain HTTP origins that speak HTTP/2 with prior knowledge
  * @param allowedOriginsOnly whether every origin outside {@code allowedOrigins} is blocked, before any DNS lookup
  * @param uniformOrigins origins at which a public document is the same for every reader
+ * @param issuers the OpenID issuers whose tokens a cluster accepts; {@code *} for any that the token's WebID names
  */
 public record FetchPolicy(
         List<String> podPatterns,
@@ -20,23 +21,36 @@ public record FetchPolicy(
         List<String> bearerOrigins,
         List<String> http2Origins,
         boolean allowedOriginsOnly,
-        List<String> uniformOrigins) {
+        List<String> uniformOrigins,
+        List<String> issuers) {
     /** A policy that an earlier release stored has no {@code uniformOrigins}. */
     public FetchPolicy {
         uniformOrigins = requireNonNullElse(uniformOrigins, List.of());
     }
 
-    /** Creates a policy without uniform origins. */
+    /** Creates a policy without uniform origins or issuers. */
     public FetchPolicy(
             List<String> podPatterns,
             List<String> allowedOrigins,
             List<String> bearerOrigins,
             List<String> http2Origins,
             boolean allowedOriginsOnly) {
-        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, List.of());
+        this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, List.of(), List.of());
     }
 
     public FetchPolicy withUniformOrigins(List<String> origins) {
-        return new FetchPolicy(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, origins);
+        return new FetchPolicy(
+                podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, origins, issuers);
+    }
+
+    public FetchPolicy withIssuers(List<String> newIssuers) {
+        return new FetchPolicy(
+                podPatterns,
+                allowedOrigins,
+                bearerOrigins,
+                http2Origins,
+                allowedOriginsOnly,
+                uniformOrigins,
+                List.copyOf(newIssuers));
     }
 }

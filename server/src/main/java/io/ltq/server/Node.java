@@ -20,6 +20,7 @@ import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
 import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.Authenticator;
+import io.ltq.server.auth.PodLookups;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.LocalQueries;
@@ -91,7 +92,11 @@ final class Node implements AutoCloseable {
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
         membership = resources.addResource(new ZooKeeperMembership(
-                config.self(), options.fetch.toPolicy(), options.cluster.toMembershipConfig(), coordinators, time));
+                config.self(),
+                options.fetch.toPolicy().withIssuers(config.auth().issuers()),
+                options.cluster.toMembershipConfig(),
+                coordinators,
+                time));
         FetchConfig fetchConfig = options.fetch.toConfig();
         podFetcher = resources.addResource(
                 new PodFetcher(fetchConfig, membership::getPolicy, membership, networkLoops, time));
@@ -145,7 +150,7 @@ final class Node implements AutoCloseable {
         bindMetrics(metrics, fetcher, localQueries);
 
         awaitStartup(CompletableFuture.allOf(joined, warmedUp));
-        startApi(metrics.getRegistry());
+        startApi(metrics.getRegistry(), fetcher);
         loadSource = () -> readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
         LOG.info(
                 "Serving the API: node_id={} url={}",
@@ -204,9 +209,7 @@ final class Node implements AutoCloseable {
         metrics.bindLog(logStore);
     }
 
-    private void startApi(PrometheusMeterRegistry registry) throws IOException {
-        Authenticator authenticator = new Authenticator(
-                config.auth(), resources.addPool(ThreadPools.createCpuPool("ltq-auth")), TimeSource.SYSTEM);
+    private void startApi(PrometheusMeterRegistry registry, ClusterFetcher fetcher) throws IOException {
         ApiServer server =
                 resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         Forwarder forwarder =
@@ -217,10 +220,21 @@ final class Node implements AutoCloseable {
                 membership,
                 forwarder,
                 TimeSource.SYSTEM));
+        Executor workers = resources.addPool(ThreadPools.createCpuPool("ltq-auth"));
+        ProofRegistry proofs = new ProofRegistry(membership, forwarder, TimeSource.SYSTEM);
+        Authenticator authenticator = new Authenticator(
+                config.auth(),
+                new Authenticator.ClusterServices(
+                        () -> membership.getPolicy().issuers(),
+                        new PodLookups(engine, fetcher, workers, TimeSource.SYSTEM),
+                        proofs::spendProof),
+                workers,
+                TimeSource.SYSTEM);
         server.listen(queryService
                 .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(
                         new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
+                .andThen(proofs::addRoutes)
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
                 .andThen(new StaticResources()::addRoutes));
     }

@@ -154,7 +154,7 @@ public final class NodeCommand implements Callable<Integer> {
                 self,
                 String.join(",", coordinators),
                 api,
-                options.toAuthConfig(),
+                options.toAuthConfig(self.url()),
                 log,
                 options.toAdmissionTargets(),
                 options);

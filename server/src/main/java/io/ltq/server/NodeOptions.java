@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,7 +31,8 @@ public final class NodeOptions {
             names = "--issuer",
             paramLabel = "URL",
             split = ",",
-            description = "A trusted OpenID issuer of client tokens. Without one, every query is anonymous.")
+            description =
+                    "A trusted OpenID issuer of client tokens, or * for any issuer that the token's WebID names. Without one, every query is anonymous.")
     List<String> issuers = new ArrayList<>();
 
     @Option(
@@ -60,6 +62,13 @@ public final class NodeOptions {
             description = "A file with a secret bearer token that grants the same rights as --operator.")
     @Nullable
     Path operatorTokenFile;
+
+    @Option(
+            names = "--public-url",
+            paramLabel = "URL",
+            split = ",",
+            description = "A base URL other than the node's own, such as a load balancer's, that DPoP proofs may name.")
+    List<String> publicUrls = new ArrayList<>();
 
     @Option(
             names = "--cors-origin",
@@ -114,13 +123,14 @@ public final class NodeOptions {
         return new AdmissionTargets(targetUtilization, targetDelay);
     }
 
-    AuthConfig toAuthConfig() {
+    AuthConfig toAuthConfig(String nodeUrl) {
         return new AuthConfig(
                 issuers,
                 audiences,
                 allowAnonymous,
                 operators,
-                operatorTokenFile == null ? null : readToken(operatorTokenFile));
+                operatorTokenFile == null ? null : readToken(operatorTokenFile),
+                Stream.concat(publicUrls.stream(), Stream.of(nodeUrl)).toList());
     }
 
     private static String readToken(Path file) {

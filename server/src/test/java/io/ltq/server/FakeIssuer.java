@@ -39,13 +39,17 @@ public final class FakeIssuer implements AutoCloseable {
         addDocument("/.well-known/openid-configuration", () -> "{\"jwks_uri\":\"" + getUrl() + "/keys\"}");
         addDocument("/keys", () -> {
             keyDownloadCount.incrementAndGet();
-            return new JWKSet(key).toString();
+            return getKeySet();
         });
         server.start();
     }
 
     public String getUrl() {
         return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    public String getKeySet() {
+        return new JWKSet(key).toString();
     }
 
     public int getKeyDownloadCount() {
@@ -96,7 +100,8 @@ public final class FakeIssuer implements AutoCloseable {
         });
     }
 
-    private static ECKey generateKey() {
+    /** Returns a key whose id is its thumbprint. */
+    static ECKey generateKey() {
         try {
             return new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
         } catch (JOSEException exception) {

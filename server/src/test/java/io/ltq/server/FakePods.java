@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import com.google.common.hash.Hashing;
 import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.DocumentFetcher;
@@ -9,9 +10,10 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +26,9 @@ import java.util.stream.Stream;
 final class FakePods implements DocumentFetcher {
     static final String ORIGIN = "https://pod.invalid/";
     static final int HUB_LINK_COUNT = 200_000;
+
+    /** Further bodies, by their path. */
+    final Map<String, String> documents = new ConcurrentHashMap<>();
 
     final List<FetchContext> contexts = new CopyOnWriteArrayList<>();
     final List<PodCredential> updatedCredentials = new CopyOnWriteArrayList<>();
@@ -39,7 +44,7 @@ final class FakePods implements DocumentFetcher {
         return new FetchSession() {
             @Override
             public void requestDocument(int requestId, String url, FetchPriority priority) {
-                String name = url.substring(ORIGIN.length());
+                String name = url.substring(ORIGIN.length()).split("#", 2)[0];
                 (name.equals("held") ? heldDocumentReleased : CompletableFuture.completedFuture(null))
                         .thenRun(() -> listener.onResult(requestId, createResult(name)));
             }
@@ -62,9 +67,11 @@ final class FakePods implements DocumentFetcher {
         };
     }
 
-    private static FetchResult createResult(String name) {
+    private FetchResult createResult(String name) {
         Stream<String> triples;
-        if (name.equals("held")) {
+        if (documents.containsKey(name)) {
+            triples = Stream.of(documents.get(name));
+        } else if (name.equals("held")) {
             triples = Stream.of("<> <value> 0 .");
         } else if (name.equals("hub")) {
             triples = IntStream.range(0, HUB_LINK_COUNT).mapToObj(index -> "<> <link> <member-" + index + "> .");
@@ -74,7 +81,7 @@ final class FakePods implements DocumentFetcher {
             return new FetchResult.Absent(404);
         }
         byte[] body = triples.collect(Collectors.joining("\n")).getBytes(StandardCharsets.UTF_8);
-        byte[] hash = Arrays.copyOf(name.getBytes(StandardCharsets.UTF_8), 32);
+        byte[] hash = Hashing.sha256().hashBytes(body).asBytes();
         return new FetchResult.Fetched(
                 body, "text/turtle", hash, Access.ANONYMOUS, System.currentTimeMillis(), System.nanoTime(), 0);
     }

@@ -136,6 +136,8 @@ class NodeTest {
         operator.send("PUT", path, current.replace(",\"allowedOriginsOnly\":true", ""))
                 .assertProblem(ErrorCode.INVALID_REQUEST, "every field");
         operator.send("PUT", path, current.replace("[]", "null")).assertProblem(ErrorCode.INVALID_REQUEST, "policy");
+        operator.send("PUT", path, current.replace("\"issuers\":[]", "\"issuers\":[\"no issuer\"]"))
+                .assertProblem(ErrorCode.INVALID_REQUEST, "no issuer");
         JsonNode updated = operator.send("PUT", path, update).getJson();
         await().untilAsserted(() -> assertThat(operator.get(path).getJson()).isEqualTo(updated));
         operator.send("PUT", path, current).assertProblem(ErrorCode.VERSION_CONFLICT, "version");

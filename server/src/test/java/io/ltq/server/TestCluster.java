@@ -16,6 +16,7 @@ import io.ltq.server.admission.LoadSources;
 import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
+import io.ltq.server.auth.PodLookups;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.LocalQueries;
 import io.ltq.server.directory.Readiness;
@@ -41,6 +42,7 @@ import java.util.stream.Stream;
 /** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
 final class TestCluster implements AutoCloseable {
     static final Duration RETENTION = Duration.ofMinutes(5);
+    static final String PUBLIC_URL = "https://ltq.example/api";
     static final String CORS_ORIGIN = "https://app.example";
 
     /** A started node, with a client that is signed in as alice. */
@@ -49,6 +51,7 @@ final class TestCluster implements AutoCloseable {
 
     final FakePods pods = new FakePods();
     final OffsetClock clock = new OffsetClock();
+    final OffsetClock authClock = new OffsetClock();
     final List<Member> members = new CopyOnWriteArrayList<>();
     final Map<Member, PeerLoad> peerLoads = new ConcurrentHashMap<>();
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
@@ -56,6 +59,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Member, Path> keyDirectories = new ConcurrentHashMap<>();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
+    volatile List<String> trustedIssuers = List.of(issuer.getUrl());
     private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
 
     TestNode startNode() {
@@ -90,25 +94,37 @@ final class TestCluster implements AutoCloseable {
                 connectionLimits,
                 registry));
         resources.<AutoCloseable>addResource(() -> service.abandonQueries("shutdown"));
+        Forwarder forwarder = new Forwarder(server.getVertx(), membership, certificates);
+        ProofRegistry proofs = new ProofRegistry(membership, forwarder, authClock);
         Authenticator authenticator = new Authenticator(
-                new AuthConfig(List.of(issuer.getUrl()), List.of(), true, List.of(), null),
+                new AuthConfig(trustedIssuers, List.of(), true, List.of(), null, List.of(PUBLIC_URL, self.url())),
+                new Authenticator.ClusterServices(
+                        () -> trustedIssuers,
+                        new PodLookups(engine, pods, Runnable::run, TimeSource.SYSTEM),
+                        proofs::spendProof),
                 Runnable::run,
-                TimeSource.SYSTEM);
+                authClock);
         try {
-            Forwarder forwarder = new Forwarder(server.getVertx(), membership, certificates);
             Path keyDirectory = Files.createTempDirectory("ltq-keys");
             resources.<AutoCloseable>addResource(
                     () -> MoreFiles.deleteRecursively(keyDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
             KeyRegistry keys =
                     resources.addResource(new KeyRegistry(keyDirectory, RETENTION, membership, forwarder, clock));
             keyDirectories.put(self, keyDirectory);
-            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys));
+            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys)
+                    .andThen(proofs::addRoutes));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
         members.add(self);
         return new TestNode(
                 self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
+    }
+
+    /** Adds a member on whose reserved ports nothing listens. */
+    void addUnreachableMember() {
+        int port = TestPorts.reserveRange();
+        members.add(new Member("unreachable", 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port));
     }
 
     void underestimateLogAge(String queryId, Duration error) {

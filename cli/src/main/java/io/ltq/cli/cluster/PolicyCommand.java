@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 /** Reads or replaces the cluster-wide fetch policy. */
 @Command(
         name = "policy",
-        description = "Show or change the pod patterns and origin lists of a running cluster.",
+        description = "Show or change the issuers, pod patterns and origin lists of a running cluster.",
         footer = {
             "%nExample:",
             "  ltq cluster policy --data-dir data > policy.json",

@@ -1,5 +1,7 @@
 package io.ltq.cluster.membership;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ltq.api.Json;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
@@ -7,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -28,14 +31,22 @@ final class ZnodeCodec {
         return output.toByteArray();
     }
 
-    static ClusterView decodeView(byte[] data) throws IOException {
+    /** The policies of format 1 have no issuers and get {@code defaultIssuers}, those of this node's options. */
+    static ClusterView decodeView(byte[] data, List<String> defaultIssuers) throws IOException {
         ByteArrayInputStream input = new ByteArrayInputStream(data);
         int formatVersion = input.read();
         if (formatVersion < 1 || formatVersion > VIEW_FORMAT_VERSION) {
             throw new IOException("the cluster view has format " + formatVersion + ", but this release reads up to "
                     + VIEW_FORMAT_VERSION);
         }
-        return Json.MAPPER.readValue(new GZIPInputStream(input), ClusterView.class);
+        if (formatVersion > 1) {
+            return Json.MAPPER.readValue(new GZIPInputStream(input), ClusterView.class);
+        }
+        JsonNode view = Json.MAPPER.readTree(new GZIPInputStream(input));
+        for (JsonNode policy : view.findParents("podPatterns")) {
+            ((ObjectNode) policy).putIfAbsent("issuers", Json.MAPPER.valueToTree(defaultIssuers));
+        }
+        return Json.MAPPER.treeToValue(view, ClusterView.class);
     }
 
     static byte[] encodeHeartbeat(Heartbeat heartbeat) {

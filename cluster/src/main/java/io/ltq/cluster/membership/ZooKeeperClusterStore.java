@@ -45,7 +45,10 @@ final class ZooKeeperClusterStore implements ClusterStore {
                 true,
                 (code, path, context, data, stat) -> {
                     if (code == Code.OK.intValue()) {
-                        completeDecoding(response, () -> ZnodeCodec.decodeView(data));
+                        completeDecoding(
+                                response,
+                                () -> ZnodeCodec.decodeView(
+                                        data, initialPolicy.get().issuers()));
                     } else {
                         failResponse(response, code);
                     }

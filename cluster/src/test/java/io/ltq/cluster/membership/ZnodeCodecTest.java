@@ -29,9 +29,36 @@ class ZnodeCodecTest {
                     """.getBytes(UTF_8));
         }
 
-        assertThat(ZnodeCodec.decodeView(znode.toByteArray()).listRegistrations())
+        assertThat(ZnodeCodec.decodeView(znode.toByteArray(), List.of()).listRegistrations())
                 .map(Registration::maxInTransitCount)
                 .containsExactly(10);
+    }
+
+    @Test
+    void policyWithoutIssuersGetsThoseOfTheNodesOptions() throws IOException {
+        ByteArrayOutputStream znode = new ByteArrayOutputStream();
+        znode.write(1);
+        String policy = """
+                {"podPatterns": [], "allowedOrigins": [], "bearerOrigins": [], "http2Origins": [], "allowedOriginsOnly": %s}
+                """;
+        try (OutputStream json = new GZIPOutputStream(znode)) {
+            json.write("""
+                    {"clusterId": "cluster", "version": 2, "policy": {"version": 1, "policy": %s}, "replacedPolicies": [%s],
+                     "retiredLayouts": [], "layout": {"version": 2, "registrations": []}}
+                    """.formatted(policy.formatted(true), policy.formatted(false))
+                    .getBytes(UTF_8));
+        }
+        List<String> issuers = List.of("https://id.example");
+
+        ClusterView view = ZnodeCodec.decodeView(znode.toByteArray(), issuers);
+
+        assertThat(view.policy().policy().issuers()).isEqualTo(issuers);
+        assertThat(view.replacedPolicies())
+                .containsExactly(
+                        new FetchPolicy(List.of(), List.of(), List.of(), List.of(), false).withIssuers(issuers));
+        assertThat(ZnodeCodec.decodeView(ZnodeCodec.encodeView(view), List.of("*"))
+                        .policy())
+                .isEqualTo(view.policy());
     }
 
     @Test

@@ -4,6 +4,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** The durable record sequence of one query, as its current executor writes it. One thread at a time calls it. */
 public interface QueryLog extends AutoCloseable {
+    /** The log of a query that ends with its process. */
+    QueryLog DISCARDING = new QueryLog() {
+        @Override
+        public CompletableFuture<Void> appendRecord(byte[] record) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public void close() {}
+    };
+
     /**
      * Appends {@code record}, of any size, without blocking. A reader finds it whole or not at all, and only after
      * all earlier records. Futures complete in order, on any thread, once the record is durable. Transient faults

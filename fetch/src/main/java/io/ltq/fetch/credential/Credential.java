@@ -2,6 +2,7 @@ package io.ltq.fetch.credential;
 
 import io.ltq.api.LtqException;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A user's credential, ready for use toward pods.
  *
+ * @param scope anonymous if the credential is withheld from every pod
  * @param bearerToken the one token of {@code tokenSource}, if that is a bearer token
  */
 public record Credential(
         CredentialScope scope, @Nullable AccessToken bearerToken, TokenSource tokenSource, SigningPool signingPool) {
-    /** Returns whether its receiver could use it elsewhere, which restricts it to the bearer origins. */
-    public boolean isReplayable() {
-        return bearerToken != null;
+    /** A bearer token is restricted to the bearer origins, because its receiver could use it elsewhere. */
+    public boolean isUsableAt(OriginRules rules) {
+        return bearerToken == null ? !scope.isAnonymous() : rules.acceptsBearer();
     }
 
     /**

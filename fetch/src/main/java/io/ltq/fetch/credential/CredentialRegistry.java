@@ -47,6 +47,14 @@ public final class CredentialRegistry {
 
     /** An invalid {@code credential} yields no token, so its requests fail as {@code credential_rejected}. */
     public Credential prepareCredential(PodCredential credential) {
+        if (credential instanceof PodCredential.Withheld) {
+            return new Credential(
+                    CredentialScope.ANONYMOUS,
+                    null,
+                    () -> CompletableFuture.failedFuture(
+                            new IllegalStateException("a withheld credential has no token")),
+                    signingPool);
+        }
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
             AccessToken token = new AccessToken(bearer.token(), null);

@@ -148,8 +148,7 @@ public final class Waiter {
 
     private void updateCredential() {
         Credential offered = requester.credential;
-        credential =
-                offered != null && (!offered.isReplayable() || location.rules().acceptsBearer()) ? offered : null;
+        credential = offered != null && offered.isUsableAt(location.rules()) ? offered : null;
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
 

@@ -74,7 +74,8 @@ public final class FetchBenchmark {
                 origins,
                 arguments[0].equals("h2") ? origins : List.of(),
                 true,
-                origins);
+                origins,
+                List.of());
         FetchConfig defaults = FetchConfig.DEFAULT;
         FetchConfig config = new FetchConfig(
                 defaults.cacheBytes(),

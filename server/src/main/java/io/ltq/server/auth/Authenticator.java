@@ -2,60 +2,98 @@ package io.ltq.server.auth;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.server.auth.TokenVerifier.Claims;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Interprets Authorization headers under an {@link AuthConfig}. Thread-safe; no method blocks or throws. */
+/** Identifies the senders of requests, by bearer token or by DPoP. Thread-safe; no method blocks or throws. */
 public final class Authenticator {
-    private static final String BEARER_PREFIX = "Bearer ";
+    /**
+     * What sign-in needs from the cluster.
+     *
+     * @param issuers returns those of the current policy
+     * @param proofSpender records the use of the DPoP proof with a hash, and fails if it was used before
+     */
+    public record ClusterServices(
+            Supplier<List<String>> issuers,
+            WebLookups lookups,
+            Function<String, CompletableFuture<Void>> proofSpender) {}
 
     private final AuthConfig config;
-    private final @Nullable TokenVerifier verifier;
+    private final ClusterServices cluster;
+    private final Executor workers;
+    private final TokenVerifier tokens;
+    private final ProofVerifier proofs;
     private final Set<String> operators = new HashSet<>();
+    private volatile TrustedIssuers trustedIssuers;
 
     /** Signatures are verified on {@code workers}. */
-    public Authenticator(AuthConfig config, Executor workers, TimeSource time) {
+    public Authenticator(AuthConfig config, ClusterServices cluster, Executor workers, TimeSource time) {
         this.config = config;
-        verifier = config.issuers().isEmpty() ? null : new TokenVerifier(config, workers, time);
+        this.cluster = cluster;
+        this.workers = workers;
+        tokens = new TokenVerifier(config, cluster.lookups(), workers, time);
+        proofs = new ProofVerifier(config.baseUrls(), time);
+        trustedIssuers = new TrustedIssuers(cluster.issuers().get());
+        tokens.preloadKeys(trustedIssuers);
         for (String operator : config.operators()) {
             String[] issuerAndSubject = operator.split(" ", 2);
-            operators.add(TokenVerifier.formatUser(issuerAndSubject[0], issuerAndSubject[1]));
+            operators.add(TrustedIssuers.formatUser(issuerAndSubject[0], issuerAndSubject[1]));
         }
     }
 
-    /** Identifies the sender. Without an issuer a token cannot be verified, so it is ignored. */
-    public CompletableFuture<Identity> authenticateUser(@Nullable String authorization) {
-        if (verifier == null || (authorization == null && config.allowAnonymous())) {
+    /**
+     * Identifies the sender. A node that neither has nor was started with an issuer ignores tokens. One whose last issuer
+     * was removed refuses them, so that a change of the policy cannot open the cluster to everyone.
+     */
+    public CompletableFuture<Identity> authenticateUser(AuthRequest request) {
+        TrustedIssuers issuers = getTrustedIssuers();
+        if ((issuers.getValues().isEmpty() && config.issuers().isEmpty())
+                || (request.authorization() == null && config.allowAnonymous())) {
             return CompletableFuture.completedFuture(Identity.ANONYMOUS);
         }
-        String token = findBearerToken(authorization);
-        return token == null ? rejectMissingToken() : verifier.verifyToken(token);
+        String bearerToken = request.findToken("Bearer");
+        String token = bearerToken != null ? bearerToken : request.findToken("DPoP");
+        if (token == null) {
+            return rejectMissingToken();
+        }
+        return tokens.verifyToken(token, issuers).thenCompose(claims -> {
+            CompletableFuture<Identity> identity = bearerToken != null
+                    ? CompletableFuture.completedFuture(identifyBearer(token, claims))
+                    : identifyKeyHolder(request, token, claims);
+            return identity.thenCompose(
+                    sender -> tokens.verifyWebId(claims, issuers).thenApply(unused -> sender));
+        });
     }
 
     /** The future fails with {@code invalid_token} or {@code forbidden} unless the sender is an operator. */
-    public CompletableFuture<Identity> authenticateOperator(@Nullable String authorization) {
+    public CompletableFuture<Identity> authenticateOperator(AuthRequest request) {
         String operatorToken = config.operatorToken();
         if (operatorToken == null && operators.isEmpty()) {
             return CompletableFuture.failedFuture(new LtqException(
                     ErrorCode.FORBIDDEN,
                     "this node has no operators; start it with --operator or --operator-token-file"));
         }
-        String token = findBearerToken(authorization);
-        if (token == null) {
+        if (request.authorization() == null) {
             return rejectMissingToken();
         }
+        String token = request.findToken("Bearer");
         if (operatorToken != null
+                && token != null
                 && MessageDigest.isEqual(
                         token.getBytes(StandardCharsets.UTF_8), operatorToken.getBytes(StandardCharsets.UTF_8))) {
             return CompletableFuture.completedFuture(Identity.ANONYMOUS);
         }
-        return authenticateUser(authorization).thenApply(identity -> {
+        return authenticateUser(request).thenApply(identity -> {
             if (!operators.contains(identity.user())) {
                 throw new LtqException(
                         ErrorCode.FORBIDDEN, "this call requires the operator token or the token of an --operator");
@@ -64,15 +102,43 @@ public final class Authenticator {
         });
     }
 
-    private static @Nullable String findBearerToken(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            return null;
+    private static Identity identifyBearer(String token, Claims claims) {
+        if (claims.keyThumbprint() != null) {
+            // Every pod that was sent such a token could otherwise replay it here.
+            throw Jwts.createRejection(
+                    "the token is bound to a key (cnf claim), so it needs 'Authorization: DPoP' and a proof");
         }
-        return authorization.substring(BEARER_PREFIX.length()).strip();
+        return new Identity(claims.user(), new PodCredential.Bearer(token));
+    }
+
+    private CompletableFuture<Identity> identifyKeyHolder(AuthRequest request, String token, Claims claims) {
+        String keyThumbprint = claims.keyThumbprint();
+        if (keyThumbprint == null) {
+            throw Jwts.createRejection(
+                    "the token is not bound to a key (cnf claim), so it needs 'Authorization: Bearer'");
+        }
+        // Without the key, the token reads no pod.
+        Identity identity = new Identity(claims.user(), new PodCredential.Withheld());
+        if (request.isForwarded()) {
+            return CompletableFuture.completedFuture(identity);
+        }
+        return CompletableFuture.supplyAsync(() -> proofs.verifyProof(request, token, keyThumbprint), workers)
+                .thenCompose(cluster.proofSpender())
+                .thenApply(unused -> identity);
+    }
+
+    private TrustedIssuers getTrustedIssuers() {
+        List<String> values = cluster.issuers().get();
+        TrustedIssuers issuers = trustedIssuers;
+        if (!values.equals(issuers.getValues())) {
+            issuers = new TrustedIssuers(values);
+            trustedIssuers = issuers;
+        }
+        return issuers;
     }
 
     private static CompletableFuture<Identity> rejectMissingToken() {
-        return CompletableFuture.failedFuture(new LtqException(
-                ErrorCode.INVALID_TOKEN, "this call requires the header 'Authorization: Bearer <token>'"));
+        return CompletableFuture.failedFuture(Jwts.createRejection(
+                "this call requires the header 'Authorization: Bearer <token>' or 'Authorization: DPoP <token>'"));
     }
 }

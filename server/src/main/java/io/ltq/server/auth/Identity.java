@@ -9,28 +9,28 @@ import org.jspecify.annotations.Nullable;
  * The sender of a request.
  *
  * @param user the issuer, a space, and the WebID or subject; null for an anonymous request
- * @param token the verified JWT, if it is a bearer token
+ * @param credential the credential toward pods unless the request brings another
  * @param owner whose queries the sender may see: the user, else a hash of the pod credential, else null for everyone's
  */
 public record Identity(
         @Nullable String user,
-        PodCredential.@Nullable Bearer token,
+        @Nullable PodCredential credential,
         @Nullable String owner) {
     public static final Identity ANONYMOUS = new Identity(null, null);
 
-    public Identity(@Nullable String user, PodCredential.@Nullable Bearer token) {
-        this(user, token, user);
+    public Identity(@Nullable String user, @Nullable PodCredential credential) {
+        this(user, credential, user);
     }
 
-    /** Makes {@code credential} the owner if there is none yet, so that a query's id alone reveals no private rows. */
-    public Identity bindTo(@Nullable PodCredential credential) {
-        if (owner != null || credential == null) {
+    /** Makes {@code podCredential} the owner if there is none yet, so that a query's id alone reveals no private rows. */
+    public Identity bindTo(@Nullable PodCredential podCredential) {
+        if (owner != null || podCredential == null) {
             return this;
         }
         // A key outlasts its tokens. Its public part would not do, because every pod has seen it.
-        Object secret = credential instanceof PodCredential.Dpop dpop
+        Object secret = podCredential instanceof PodCredential.Dpop dpop
                 ? "key " + dpop.privateJwk().get("d") + " " + dpop.privateJwk().get("p")
-                : credential;
+                : podCredential;
         return new Identity(null, null, "credential " + Hashing.sha256().hashBytes(Json.encodeValue(secret)));
     }
 }

@@ -1,6 +1,8 @@
 package io.ltq.server.auth;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.jwk.JWKSet;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
@@ -12,72 +14,69 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The signing keys of one OpenID issuer, found through its discovery document. Thread-safe; no method blocks.
- *
- * <p>Downloads are coalesced and spaced, so forged tokens cannot flood the issuer. A download that comes too soon is
- * delayed and not refused, so those tokens cannot make a rotated key fail either.
+ * The signing keys of OpenID issuers, found through their discovery documents. An issuer that the operator has listed is
+ * asked directly, at any address. Any other is named by a stranger's token, so it is fetched like a pod. Thread-safe; no
+ * method blocks. Issuers are given without a trailing slash.
  */
 final class IssuerKeys {
     private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
     private static final Duration DOWNLOAD_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration MIN_DOWNLOAD_INTERVAL = Duration.ofMillis(500);
-    private static final Duration MAX_KEY_AGE = Duration.ofMinutes(5);
+    private static final int MAX_UNLISTED_ISSUER_COUNT = 1000;
 
-    private final String issuer;
-    private final HttpClient client;
+    private final WebLookups lookups;
     private final TimeSource time;
-    private @Nullable JWKSet keys;
-    private @Nullable CompletableFuture<JWKSet> download;
-    private long keysLoadedAtNanos;
-    private long nextDownloadNanos;
+    private final Map<String, RefreshingValue<JWKSet>> listedKeys = new ConcurrentHashMap<>();
+    private final Cache<String, RefreshingValue<JWKSet>> unlistedKeys =
+            Caffeine.newBuilder().maximumSize(MAX_UNLISTED_ISSUER_COUNT).build();
 
-    /** Takes {@code issuer} without a trailing slash. */
-    IssuerKeys(String issuer, HttpClient client, TimeSource time) {
-        this.issuer = issuer;
-        this.client = client;
+    /** Community Solid Server answers 400 to the h2c upgrade that this client attempts by default. */
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
+
+    IssuerKeys(WebLookups lookups, TimeSource time) {
+        this.lookups = lookups;
         this.time = time;
-        nextDownloadNanos = time.getNanos();
     }
 
-    /** Returns the last known keys. Old ones are refreshed in the background, and stay in use if the issuer is down. */
-    synchronized JWKSet getCachedKeys() {
-        if (keys == null) {
-            return new JWKSet();
-        }
-        JWKSet cachedKeys = keys;
-        if (time.getNanos() - keysLoadedAtNanos > MAX_KEY_AGE.toNanos()) {
-            refreshKeys();
-        }
-        return cachedKeys;
+    /** The download fails with {@code unavailable}. */
+    RefreshingValue<JWKSet> getListedKeys(String issuer) {
+        return listedKeys.computeIfAbsent(
+                issuer, unused -> new RefreshingValue<>(() -> downloadListedKeys(issuer), time));
     }
 
-    /** Downloads the current keys. The future fails with {@code unavailable}. */
-    synchronized CompletableFuture<JWKSet> refreshKeys() {
-        if (download == null || download.isDone()) {
-            long nowNanos = time.getNanos();
-            long delayNanos = Math.max(0, nextDownloadNanos - nowNanos);
-            nextDownloadNanos = nowNanos + delayNanos + MIN_DOWNLOAD_INTERVAL.toNanos();
-            download = CompletableFuture.completedFuture(issuer + "/.well-known/openid-configuration")
-                    .thenComposeAsync(
-                            this::downloadText, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS))
-                    .thenApply(this::parseKeysUrl)
-                    .thenCompose(this::downloadText)
-                    .thenApply(this::storeKeys)
-                    .orTimeout(DOWNLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .exceptionally(failure -> {
-                        LOG.warn("Cannot load the signing keys of issuer {}: {}", issuer, failure.toString());
-                        throw new LtqException(
-                                ErrorCode.UNAVAILABLE, "cannot load the signing keys of issuer " + issuer, failure);
-                    });
-        }
-        return download;
+    /** The download fails as those of {@link WebLookups} do. */
+    RefreshingValue<JWKSet> getUnlistedKeys(String issuer) {
+        return unlistedKeys.get(
+                issuer, unused -> new RefreshingValue<>(() -> downloadKeys(issuer, lookups::fetchJson), time));
+    }
+
+    private CompletableFuture<JWKSet> downloadListedKeys(String issuer) {
+        return downloadKeys(issuer, this::downloadText)
+                .orTimeout(DOWNLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    LOG.warn("Cannot load the signing keys of issuer {}: {}", issuer, failure.toString());
+                    throw new LtqException(
+                            ErrorCode.UNAVAILABLE, "cannot load the signing keys of issuer " + issuer, failure);
+                });
+    }
+
+    private static CompletableFuture<JWKSet> downloadKeys(
+            String issuer, Function<String, CompletableFuture<String>> downloader) {
+        return downloader
+                .apply(issuer + "/.well-known/openid-configuration")
+                .thenCompose(discoveryDocument -> downloader.apply(parseKeysUrl(issuer, discoveryDocument)))
+                .thenApply(IssuerKeys::parseKeys);
     }
 
     private CompletableFuture<String> downloadText(String url) {
@@ -92,26 +91,24 @@ final class IssuerKeys {
         });
     }
 
-    private String parseKeysUrl(String discoveryDocument) {
+    private static String parseKeysUrl(String issuer, String discoveryDocument) {
         try {
             String url =
                     Json.MAPPER.readTree(discoveryDocument).path("jwks_uri").asText();
             if (!url.startsWith(issuer.startsWith("https:") ? "https:" : "http")) {
-                throw new IllegalStateException("jwks_uri must be a URL as secure as the issuer's, got '" + url + "'");
+                throw Jwts.createRejection("the jwks_uri of issuer " + issuer + " must be a URL as secure as its own");
             }
             return url;
         } catch (JsonProcessingException exception) {
-            throw new IllegalStateException("the discovery document is not JSON", exception);
+            throw Jwts.createRejection("the discovery document of issuer " + issuer + " is not JSON");
         }
     }
 
-    private synchronized JWKSet storeKeys(String json) {
+    private static JWKSet parseKeys(String json) {
         try {
-            keys = JWKSet.parse(json);
-            keysLoadedAtNanos = time.getNanos();
-            return keys;
+            return JWKSet.parse(json);
         } catch (ParseException exception) {
-            throw new IllegalStateException("jwks_uri does not return a JWK set", exception);
+            throw Jwts.createRejection("the jwks_uri of the token's issuer does not return a JWK set");
         }
     }
 }

@@ -162,6 +162,6 @@ public final class QueryLauncher {
 
     private static Caller createCaller(Identity identity, @Nullable PodCredential podCredential) {
         return new Caller(
-                identity.bindTo(podCredential).owner(), podCredential != null ? podCredential : identity.token());
+                identity.bindTo(podCredential).owner(), podCredential != null ? podCredential : identity.credential());
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.server.http;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.server.auth.AuthRequest;
 import io.ltq.server.directory.Failures;
 import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.Context;
@@ -22,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Confined to the event loop of its connection. */
 public final class ApiCall {
@@ -88,8 +88,14 @@ public final class ApiCall {
         return body;
     }
 
-    public @Nullable String getAuthorization() {
-        return getRequest().getHeader(HttpHeaders.AUTHORIZATION);
+    public AuthRequest getAuthRequest() {
+        HttpServerRequest request = getRequest();
+        return new AuthRequest(
+                request.getHeader(HttpHeaders.AUTHORIZATION),
+                request.headers().getAll("DPoP"),
+                request.method().name(),
+                request.path(),
+                isForwarded());
     }
 
     public String getClientAddress() {

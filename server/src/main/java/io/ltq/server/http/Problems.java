@@ -7,12 +7,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends errors as RFC 9457 problem details. */
 public final class Problems {
     private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+    private static final String DPOP_CHALLENGE = "DPoP algs=\"ES256 ES384 ES512 RS256 RS384 RS512 PS256 PS384 PS512\"";
 
     private record Problem(String type, String title, int status, ErrorCode code, String detail) {}
 
@@ -42,10 +44,7 @@ public final class Problems {
             response.putHeader("Retry-After", "1");
         } else if (code == ErrorCode.INVALID_TOKEN) {
             response.putHeader(
-                    "WWW-Authenticate",
-                    request.headers().contains(HttpHeaders.AUTHORIZATION)
-                            ? "Bearer error=\"invalid_token\""
-                            : "Bearer");
+                    "WWW-Authenticate", formatChallenge(request.getHeader(HttpHeaders.AUTHORIZATION), problem));
         }
         int status = code.getHttpStatus();
         Problem body = new Problem(
@@ -53,5 +52,16 @@ public final class Problems {
         response.setStatusCode(status)
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/problem+json")
                 .end(JsonBodies.encodeLine(body));
+    }
+
+    private static String formatChallenge(@Nullable String authorization, LtqException problem) {
+        if (authorization == null) {
+            return "Bearer, " + DPOP_CHALLENGE;
+        }
+        if (!authorization.regionMatches(true, 0, "DPoP ", 0, "DPoP ".length())) {
+            return "Bearer error=\"invalid_token\"";
+        }
+        boolean concernsProof = problem.getDetail().startsWith("the DPoP proof");
+        return DPOP_CHALLENGE + ", error=\"" + (concernsProof ? "invalid_dpop_proof" : "invalid_token") + "\"";
     }
 }

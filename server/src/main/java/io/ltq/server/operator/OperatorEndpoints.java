@@ -13,6 +13,7 @@ import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PodLoad;
 import io.ltq.server.auth.Authenticator;
+import io.ltq.server.auth.TrustedIssuers;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
@@ -69,10 +70,9 @@ public final class OperatorEndpoints {
     }
 
     private Handler<RoutingContext> restrictToOperators(ApiCall.Endpoint endpoint) {
-        return ApiCall.createHandler(
-                call -> call.adaptFuture(authenticator.authenticateOperator(call.getAuthorization()))
-                        .compose(operator -> call.receiveBody())
-                        .compose(unused -> endpoint.serveCall(call)));
+        return ApiCall.createHandler(call -> call.adaptFuture(authenticator.authenticateOperator(call.getAuthRequest()))
+                .compose(operator -> call.receiveBody())
+                .compose(unused -> endpoint.serveCall(call)));
     }
 
     private Future<?> sendClusterStatus(ApiCall call) {
@@ -126,6 +126,7 @@ public final class OperatorEndpoints {
                     ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
         }
         try {
+            TrustedIssuers.validateValues(policy.issuers());
             return call.adaptFuture(membership.updatePolicy(version, policy)).compose(updated -> {
                 if (!updated) {
                     throw new LtqException(

@@ -165,7 +165,7 @@ public final class QueryEndpoints {
     }
 
     private Future<Identity> authenticateUser(ApiCall call) {
-        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
+        return call.adaptFuture(authenticator.authenticateUser(call.getAuthRequest()))
                 .compose(identity -> call.receiveBody().map(identity));
     }
 }

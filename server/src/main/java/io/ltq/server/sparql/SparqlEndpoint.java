@@ -65,7 +65,7 @@ public final class SparqlEndpoint {
                     .end(SERVICE_DESCRIPTION);
         }
         submitter.requireCapacity(call);
-        return call.adaptFuture(authenticator.authenticateUser(call.getAuthorization()))
+        return call.adaptFuture(authenticator.authenticateUser(call.getAuthRequest()))
                 .compose(identity -> call.receiveBody().map(identity))
                 .compose(identity -> {
                     QueryRequest request = ProtocolRequests.parseRequest(call);

@@ -26,15 +26,13 @@ class AuthenticatorTest {
     private final FakeIssuer issuer = new FakeIssuer();
 
     private final OffsetClock clock = new OffsetClock();
-    private final Authenticator authenticator = new Authenticator(
-            new AuthConfig(
-                    List.of(issuer.getUrl() + "/"),
-                    List.of("ltq"),
-                    false,
-                    List.of(issuer.getUrl() + " root"),
-                    OPERATOR_TOKEN),
-            Runnable::run,
-            clock);
+    private final Authenticator authenticator = createAuthenticator(new AuthConfig(
+            List.of(issuer.getUrl() + "/"),
+            List.of("ltq"),
+            false,
+            List.of(issuer.getUrl() + " root"),
+            OPERATOR_TOKEN,
+            List.of()));
 
     @Test
     void namesTheUserByWebIdElseSubject() {
@@ -78,8 +76,9 @@ class AuthenticatorTest {
     })
     void acceptsOnlyAudiencesOfThisService(
             String issuerUrl, @Nullable String configuredAudiences, @Nullable String tokenAudiences, boolean expected) {
-        AuthConfig config = new AuthConfig(List.of(issuerUrl), splitWords(configuredAudiences), false, List.of(), null);
-        assertThat(config.acceptsAudience(issuerUrl, splitWords(tokenAudiences)))
+        AuthConfig config =
+                new AuthConfig(List.of(issuerUrl), splitWords(configuredAudiences), false, List.of(), null, List.of());
+        assertThat(config.acceptsAudience(splitWords(tokenAudiences)) || config.acceptsAnyAudience(issuerUrl))
                 .isEqualTo(expected);
     }
 
@@ -114,6 +113,19 @@ class AuthenticatorTest {
     }
 
     @Test
+    void rejectsAKeyThatWasWithdrawnWhileTheNodeWasIdle() {
+        String knownToken = issuer.mintToken("alice");
+        assertThat(getUser(knownToken)).isNotNull();
+        String newToken = issuer.mintToken("bob");
+        issuer.rotateKey();
+
+        clock.advanceTime(Duration.ofSeconds(330));
+
+        assertRejected(newToken, "signature");
+        assertRejected(knownToken, "signature");
+    }
+
+    @Test
     void usesKnownKeysWhileTheIssuerIsDown() {
         assertThat(getUser(issuer.mintToken("alice"))).isNotNull();
         issuer.startOutage();
@@ -121,43 +133,54 @@ class AuthenticatorTest {
         assertThat(getUser(issuer.mintToken("bob"))).endsWith("bob");
         issuer.rotateKey();
         assertFailure(
-                authenticator.authenticateUser("Bearer " + issuer.mintToken("bob")),
+                authenticator.authenticateUser(createRequest("Bearer " + issuer.mintToken("bob"))),
                 ErrorCode.UNAVAILABLE,
                 "signing keys");
     }
 
     @Test
     void ignoresTokensWithoutAnIssuer() {
-        Authenticator anonymous = new Authenticator(
-                new AuthConfig(List.of(), List.of(), false, List.of(), OPERATOR_TOKEN), Runnable::run, clock);
+        Authenticator anonymous =
+                createAuthenticator(new AuthConfig(List.of(), List.of(), false, List.of(), OPERATOR_TOKEN, List.of()));
         String authorization = "Bearer " + issuer.mintToken("root");
-        assertThat(anonymous.authenticateUser(authorization).join()).isEqualTo(Identity.ANONYMOUS);
-        assertFailure(anonymous.authenticateOperator(authorization), ErrorCode.FORBIDDEN, "operator");
+        assertThat(anonymous.authenticateUser(createRequest(authorization)).join())
+                .isEqualTo(Identity.ANONYMOUS);
+        assertFailure(anonymous.authenticateOperator(createRequest(authorization)), ErrorCode.FORBIDDEN, "operator");
     }
 
     @Test
     void allowsAMissingButNotAnInvalidTokenIfAnonymousQueriesAreAllowed() {
-        assertFailure(authenticator.authenticateUser(null), ErrorCode.INVALID_TOKEN, "Authorization");
-        Authenticator lenient = new Authenticator(
-                new AuthConfig(List.of(issuer.getUrl()), List.of(), true, List.of(), null), Runnable::run, clock);
-        assertThat(lenient.authenticateUser(null).join()).isEqualTo(Identity.ANONYMOUS);
-        assertFailure(lenient.authenticateUser("Bearer text"), ErrorCode.INVALID_TOKEN, "well-formed");
+        assertFailure(authenticator.authenticateUser(createRequest(null)), ErrorCode.INVALID_TOKEN, "Authorization");
+        Authenticator lenient = createAuthenticator(
+                new AuthConfig(List.of(issuer.getUrl()), List.of(), true, List.of(), null, List.of()));
+        assertThat(lenient.authenticateUser(createRequest(null)).join()).isEqualTo(Identity.ANONYMOUS);
+        assertFailure(lenient.authenticateUser(createRequest("Bearer text")), ErrorCode.INVALID_TOKEN, "well-formed");
     }
 
     @Test
     void recognizesOperatorsByTokenOrUser() {
         assertThat(authenticator
-                        .authenticateOperator("bearer " + OPERATOR_TOKEN)
+                        .authenticateOperator(createRequest("bearer " + OPERATOR_TOKEN))
                         .join())
                 .isNotNull();
         assertThat(authenticator
-                        .authenticateOperator("Bearer " + issuer.mintToken("root"))
+                        .authenticateOperator(createRequest("Bearer " + issuer.mintToken("root")))
                         .join())
                 .isNotNull();
         assertFailure(
-                authenticator.authenticateOperator("Bearer " + issuer.mintToken("alice")),
+                authenticator.authenticateOperator(createRequest("Bearer " + issuer.mintToken("alice"))),
                 ErrorCode.FORBIDDEN,
                 "operator");
+    }
+
+    /** Bearer tokens of listed issuers need no lookup and have no proof. */
+    private Authenticator createAuthenticator(AuthConfig config) {
+        return new Authenticator(
+                config, new Authenticator.ClusterServices(config::issuers, null, null), Runnable::run, clock);
+    }
+
+    private static AuthRequest createRequest(@Nullable String authorization) {
+        return new AuthRequest(authorization, List.of(), "GET", "/sparql", false);
     }
 
     private static List<String> splitWords(@Nullable String text) {
@@ -165,11 +188,17 @@ class AuthenticatorTest {
     }
 
     private String getUser(String token) {
-        return authenticator.authenticateUser("Bearer " + token).join().user();
+        return authenticator
+                .authenticateUser(createRequest("Bearer " + token))
+                .join()
+                .user();
     }
 
     private void assertRejected(String token, String expectedDetail) {
-        assertFailure(authenticator.authenticateUser("Bearer " + token), ErrorCode.INVALID_TOKEN, expectedDetail);
+        assertFailure(
+                authenticator.authenticateUser(createRequest("Bearer " + token)),
+                ErrorCode.INVALID_TOKEN,
+                expectedDetail);
     }
 
     private static void assertFailure(

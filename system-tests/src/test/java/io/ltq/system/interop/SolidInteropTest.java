@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.ECKey;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
@@ -25,6 +26,8 @@ import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,6 +105,47 @@ class SolidInteropTest {
             assertThat(answer.manifest().status()).as("%s", answer).isEqualTo(Completeness.COMPLETE);
             assertThat(answer.texts()).as("%s", answer).isEqualTo(HOMEPAGES_BY_VIEWER.get(viewer));
         }
+    }
+
+    @Test
+    void dpopTokenSignsInOncePerProofAndReadsPodsOnlyWithItsKey() throws Exception {
+        PodCredential.Dpop credential = network.getUser("alice").fetchDpopCredential();
+        String url = cluster.getNodes().get(0).getUrl() + "/v1/queries";
+        QueryRequest.Builder query = QueryRequest.newBuilder(network.formatHomepageQuery("alice"))
+                .setTimeoutMs(TIMEOUT_MS)
+                .setFetchTimeoutMs(TIMEOUT_MS);
+        HttpRequest.Builder request =
+                SolidServer.createRequest(url).header("Authorization", "DPoP " + credential.token());
+        ECKey key = ECKey.parse(credential.privateJwk());
+
+        request.setHeader("DPoP", SolidUser.createProof(key, url))
+                .POST(BodyPublishers.ofByteArray(Json.encodeValue(query.build())));
+        assertThat(SolidServer.sendRequest(request))
+                .contains("bob at the café", "credential_withheld")
+                .doesNotContain("bob to friends");
+        assertThatThrownBy(() -> SolidServer.sendRequest(request)).hasMessageContaining("used before");
+
+        request.setHeader("DPoP", SolidUser.createProof(key, url))
+                .POST(BodyPublishers.ofByteArray(
+                        Json.encodeValue(query.setPodCredential(credential).build())));
+        assertThat(SolidServer.sendRequest(request)).contains("bob to friends", "\"complete\"");
+    }
+
+    @Test
+    void dpopReadsPathsThatTheServerEncodesDifferently() throws Exception {
+        SolidUser alice = network.getUser("alice");
+        List<String> paths = List.of("drafts/2027-01-08T10:00:00Z", "drafts/me@home+1,2");
+        for (String path : paths) {
+            alice.putDocument(path, "text/turtle", "<> <urn:example:draft> '" + path + "' .");
+        }
+
+        Answer answer = runQuery(
+                cluster.createClient(),
+                QueryRequest.newBuilder("SELECT ?text { ?post <urn:example:draft> ?text }")
+                        .setSeeds(paths.stream().map(alice::getUrl).toList())
+                        .setPodCredential(alice.fetchDpopCredential()));
+
+        assertThat(answer.texts()).as("%s", answer).containsExactlyInAnyOrderElementsOf(paths);
     }
 
     @Test

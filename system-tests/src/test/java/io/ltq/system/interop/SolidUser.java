@@ -70,6 +70,13 @@ final class SolidUser {
 
     PodCredential.Dpop fetchDpopCredential() throws IOException, JOSEException {
         ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+        return new PodCredential.Dpop(
+                fetchToken(createRequest(getTokenUrl()).header("DPoP", createProof(key, getTokenUrl()))),
+                key.toJSONObject());
+    }
+
+    /** Returns a proof for a POST to {@code url}. */
+    static String createProof(ECKey key, String url) throws JOSEException {
         SignedJWT proof = new SignedJWT(
                 new JWSHeader.Builder(JWSAlgorithm.ES256)
                         .type(new JOSEObjectType("dpop+jwt"))
@@ -79,11 +86,10 @@ final class SolidUser {
                         .jwtID(UUID.randomUUID().toString())
                         .claim("iat", Instant.now().getEpochSecond())
                         .claim("htm", "POST")
-                        .claim("htu", getTokenUrl())
+                        .claim("htu", url)
                         .build());
         proof.sign(new ECDSASigner(key));
-        return new PodCredential.Dpop(
-                fetchToken(createRequest(getTokenUrl()).header("DPoP", proof.serialize())), key.toJSONObject());
+        return proof.serialize();
     }
 
     void putDocument(String relativePath, String contentType, String body) throws IOException {

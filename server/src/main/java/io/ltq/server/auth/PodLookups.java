@@ -1,0 +1,179 @@
+package io.ltq.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.RdfTerm;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.QueryLog;
+import io.ltq.engine.spi.Representation;
+import io.ltq.engine.spi.TimeSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the lookups of sign-in as anonymous requests of the cluster's fetcher, so that the address guard and the pod
+ * limit apply. A profile is read by a query, so that it may have any syntax and redirect that a query accepts. At a pod,
+ * all lookups together have the share of one user.
+ */
+public final class PodLookups implements WebLookups {
+    private static final String USER = "sign-in";
+    private static final int TIMEOUT_MS = 4000;
+    private static final int MAX_OPEN_LOOKUPS = 512;
+    private static final int MAX_REDIRECT_COUNT = 5;
+    private static final int MAX_JSON_BYTES = 64 << 10;
+    private static final String ISSUER_QUERY = """
+            SELECT ?issuer { ?webId <http://www.w3.org/ns/solid/terms#oidcIssuer> ?issuer
+                FILTER(isIRI(?issuer) && STRLEN(STR(?issuer)) < 512) } LIMIT 32""";
+
+    private static final Set<Reason> LASTING_REASONS =
+            Set.of(Reason.BLOCKED_ADDRESS, Reason.PARSE_ERROR, Reason.TOO_LARGE, Reason.TOO_MANY_REDIRECTS);
+
+    private final QueryEngine engine;
+    private final DocumentFetcher fetcher;
+    private final Executor workers;
+    private final TimeSource time;
+
+    // Separate, because anyone can cause a lookup of keys, but only a validly signed token that of a profile.
+    private final Semaphore jsonSlots = new Semaphore(MAX_OPEN_LOOKUPS);
+    private final Semaphore profileSlots = new Semaphore(MAX_OPEN_LOOKUPS);
+
+    public PodLookups(QueryEngine engine, DocumentFetcher fetcher, Executor workers, TimeSource time) {
+        this.engine = engine;
+        this.fetcher = fetcher;
+        this.workers = workers;
+        this.time = time;
+    }
+
+    @Override
+    public CompletableFuture<String> fetchJson(String url) {
+        return runLookup(jsonSlots, () -> fetchJson(url, MAX_REDIRECT_COUNT));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> fetchIssuers(String webId) {
+        return runLookup(
+                profileSlots,
+                () -> startIssuerQuery(webId)
+                        .thenCompose(
+                                query -> query.getStopFuture().thenApplyAsync(unused -> readIssuers(query), workers)));
+    }
+
+    private <T> CompletableFuture<T> runLookup(Semaphore slots, Supplier<CompletableFuture<T>> lookup) {
+        if (!slots.tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new LtqException(ErrorCode.UNAVAILABLE, "too many sign-ins are waiting for lookups; retry"));
+        }
+        return CompletableFuture.supplyAsync(lookup, workers)
+                .thenCompose(started -> started)
+                .whenComplete((value, failure) -> slots.release());
+    }
+
+    private CompletableFuture<String> fetchJson(String url, int remainingRedirects) {
+        long nowNanos = time.getNanos();
+        CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>()
+                .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), TIMEOUT_MS, MILLISECONDS);
+        FetchSession session = fetcher.openSession(
+                new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(TIMEOUT_MS), TIMEOUT_MS, 0),
+                (requestId, result) -> response.complete(result));
+        // This representation is JSON of any media type.
+        session.requestDocument(
+                0, Representation.JSON_LD_CONTEXT.qualifyUrl(url.split("#", 2)[0]), FetchPriority.URGENT);
+        session.flushRequests();
+        return response.thenComposeAsync(
+                result -> {
+                    session.close();
+                    return result instanceof FetchResult.Redirected redirect && remainingRedirects > 0
+                            ? fetchJson(redirect.location(), remainingRedirects - 1)
+                            : CompletableFuture.completedFuture(readJson(url, result));
+                },
+                workers);
+    }
+
+    private static String readJson(String url, FetchResult result) {
+        if (result instanceof FetchResult.Fetched document && document.body().length <= MAX_JSON_BYTES) {
+            return new String(document.body(), UTF_8);
+        }
+        if (result instanceof FetchResult.Missed missed) {
+            throw createFailure("the issuer's document " + url, missed.reason(), missed.detail());
+        }
+        throw Jwts.createRejection(
+                "the issuer has no public document of at most " + MAX_JSON_BYTES + " bytes at " + url);
+    }
+
+    private CompletableFuture<QueryHandle> startIssuerQuery(String webId) {
+        try {
+            QueryRequest request = QueryRequest.newBuilder(ISSUER_QUERY)
+                    .setParameters(Map.of("webId", RdfTerm.ofIri(webId)))
+                    .setSeeds(List.of(webId))
+                    .setReachability(Reachability.ofRule(Reachability.Rule.NONE))
+                    .setTimeoutMs(TIMEOUT_MS)
+                    .setMaxAgeSeconds(0)
+                    .setPreviewRows(0)
+                    .build();
+            return engine.startQuery(
+                    engine.prepareQuery(request),
+                    UUID.randomUUID().toString(),
+                    new Caller(USER, null),
+                    QueryLog.DISCARDING);
+        } catch (LtqException invalidSeed) {
+            throw Jwts.createRejection("the token's webid claim is not an http(s) IRI");
+        }
+    }
+
+    private static Set<String> readIssuers(QueryHandle query) {
+        if (!(query.getTerminalEvent() instanceof QueryEvent.End)) {
+            throw new LtqException(ErrorCode.UNAVAILABLE, "the lookup of the token's WebID failed; retry");
+        }
+        if (query.getRowCount() == 0) {
+            query.iterateManifest().forEachRemaining(PodLookups::requireRead);
+        }
+        return IntStream.range(0, query.getRowCount())
+                .mapToObj(
+                        offset -> requireNonNull(query.getRow(offset).bindings().get("issuer"))
+                                .value())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static void requireRead(ManifestEntry entry) {
+        String name = "the WebID profile " + entry.url();
+        if (entry.reason() != null) {
+            throw createFailure(name, entry.reason(), entry.detail());
+        }
+        if (entry.outcome() != Outcome.READ && entry.outcome() != Outcome.REDIRECTED) {
+            throw Jwts.createRejection(
+                    name + " must be public RDF, but is " + entry.outcome().getWireName());
+        }
+    }
+
+    private static LtqException createFailure(String name, Reason reason, @Nullable String detail) {
+        return new LtqException(
+                LASTING_REASONS.contains(reason) ? ErrorCode.INVALID_TOKEN : ErrorCode.UNAVAILABLE,
+                "cannot read " + name + ": " + reason.getWireName() + (detail == null ? "" : " (" + detail + ")"));
+    }
+}
