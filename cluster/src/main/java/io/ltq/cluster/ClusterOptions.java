@@ -1,7 +1,6 @@
 package io.ltq.cluster;
 
 import io.ltq.cluster.membership.MembershipConfig;
-import io.ltq.cluster.peer.PeerConfig;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
@@ -29,19 +28,9 @@ public final class ClusterOptions {
                             + " Default: ${DEFAULT-VALUE}.")
     private int standbyPermitCount = MembershipConfig.DEFAULT.standbyPermitCount();
 
-    @Option(
-            names = "--peer-flush-interval-ms",
-            paramLabel = "MS",
-            description = "Longest time for which a loaded node batches messages to a peer. Default: ${DEFAULT-VALUE}.")
-    private long maxFlushIntervalMs = PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL.toMillis();
-
     /** Throws an {@link IllegalArgumentException} that names an invalid value. */
     public MembershipConfig toMembershipConfig() {
         return new MembershipConfig(
                 Duration.ofMillis(leaseMs), Duration.ofMillis(removalTimeoutMs), standbyPermitCount);
-    }
-
-    public Duration getMaxFlushInterval() {
-        return Duration.ofMillis(maxFlushIntervalMs);
     }
 }

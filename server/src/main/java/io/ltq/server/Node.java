@@ -105,7 +105,6 @@ final class Node implements AutoCloseable {
                 config.api().bindAddress(),
                 config.self().peerPort(),
                 config.api().certificates(),
-                options.cluster.getMaxFlushInterval(),
                 fetchConfig.cacheBytes());
         Executor historyDecoders = resources.addPool(ThreadPools.createCpuPool("ltq-replay"));
         ClusterFetcher fetcher = resources.addResource(ClusterFetcher.start(

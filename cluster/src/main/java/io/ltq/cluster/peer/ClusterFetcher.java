@@ -120,7 +120,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
         return new FetchEndpoint(
                 new RequestSender(connection, context, router, bodyDownloader),
                 bodyDownloader,
-                new RequestServer(connection, context, localFetcher));
+                new RequestServer(connection, context, localFetcher, router::getShard));
     }
 
     private @Nullable RequestSender findSender(Member member) {

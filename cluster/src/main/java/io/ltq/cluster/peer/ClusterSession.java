@@ -1,25 +1,26 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.api.PodCredential;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.TimeSource;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
     private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    /** The holder id of the local fetcher. Those of connections are positive. */
+    private static final int LOCAL_HOLDER = -1;
 
     /** A slow network removes no member, so it can last indefinitely and must not suspend deadlines without bound. */
     private static final long MAX_NETWORK_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
@@ -30,11 +31,15 @@ final class ClusterSession implements FetchSession {
     private final TimeSource time;
     private final FaultDelay faultDelay = new FaultDelay();
     private final AtomicLong networkDelayNanos = new AtomicLong();
-    private final RequestTable openRequests = new RequestTable();
-    private final Queue<RequestSender> senders = new ConcurrentLinkedQueue<>();
+    private final RequestTable requests = new RequestTable();
+    private final FollowedLinks followedLinks = new FollowedLinks(this);
+    private final DeferredRequests deferredRequests;
+    private final Map<Integer, LinkHint> hintsBySlot = new ConcurrentHashMap<>();
+    private final Map<Integer, RequestSender> sendersByHolderId = new ConcurrentHashMap<>();
 
-    /** Used only by the query's thread. */
-    private final List<OpenRequest> unroutedRequests = new ArrayList<>();
+    // Used only by the query's thread.
+    private final RequestBatch batch;
+    private @Nullable LinkHint nextHint;
 
     private volatile FetchContext context;
     private volatile boolean closed;
@@ -55,18 +60,37 @@ final class ClusterSession implements FetchSession {
         this.listener = listener;
         this.router = router;
         this.time = time;
-        this.localSession = localFetcher.openSession(context, this::onLocalResult, this::retryRequest);
+        this.deferredRequests = new DeferredRequests(time);
+        this.batch = new RequestBatch(this, router);
+        this.localSession = localFetcher.openSession(context, this::onLocalResult, this::onLocalReturn);
+    }
+
+    @Override
+    public void hintLinks(LinkHint hint) {
+        nextHint = hint;
     }
 
     @Override
     public void requestDocument(int requestId, String url, FetchPriority priority) {
-        unroutedRequests.add(new OpenRequest(this, requestId, url, priority, openRequests.allocateSlot()));
+        LinkHint hint = nextHint;
+        nextHint = null;
+        FetchResult cached = router.findHotDocument(url, context);
+        if (cached != null) {
+            listener.onResult(requestId, cached);
+            return;
+        }
+        int slot = requests.addRequest(requestId, url, priority);
+        if (!followedLinks.claimLink(url, slot)) {
+            if (hint != null) {
+                hintsBySlot.put(slot, hint);
+            }
+            batch.addRequest(slot, url, priority);
+        }
     }
 
     @Override
     public void flushRequests() {
-        router.routeRequests(this, unroutedRequests);
-        unroutedRequests.clear();
+        batch.sendRequests();
     }
 
     @Override
@@ -84,14 +108,14 @@ final class ClusterSession implements FetchSession {
     public synchronized void updateDeadline(long deadlineNanos) {
         extensionNanos = deadlineNanos - context.deadlineNanos();
         localSession.updateDeadline(deadlineNanos);
-        senders.forEach(sender -> sender.updateDeadline(this, deadlineNanos));
+        sendersByHolderId.values().forEach(sender -> sender.updateDeadline(this, deadlineNanos));
     }
 
     @Override
     public synchronized void updateCredential(PodCredential credential) {
         context = context.withCredential(credential);
         localSession.updateCredential(credential);
-        senders.forEach(sender -> sender.updateCredential(this, credential));
+        sendersByHolderId.values().forEach(sender -> sender.updateCredential(this, credential));
     }
 
     @Override
@@ -99,8 +123,13 @@ final class ClusterSession implements FetchSession {
         closed = true;
         router.removeSession(this);
         localSession.close();
-        senders.forEach(sender -> sender.closeSession(this));
-        openRequests.streamRequests().forEach(request -> removeRequest(request.slot));
+        sendersByHolderId.values().forEach(sender -> sender.closeSession(this));
+        requests.streamHeldSlots().forEach(slot -> {
+            RequestSender holder = sendersByHolderId.get(requests.getHolderId(slot));
+            if (holder != null) {
+                holder.releaseRequest(this, slot);
+            }
+        });
     }
 
     long getId() {
@@ -120,8 +149,22 @@ final class ClusterSession implements FetchSession {
         return closed;
     }
 
-    void deliverResult(int requestId, FetchResult result) {
-        listener.onResult(requestId, result);
+    RequestTable getRequests() {
+        return requests;
+    }
+
+    FollowedLinks getFollowedLinks() {
+        return followedLinks;
+    }
+
+    /** Returns the hint of the request in {@code slot}, once. */
+    @Nullable
+    LinkHint takeHint(int slot) {
+        return hintsBySlot.remove(slot);
+    }
+
+    void deliverResult(int slot, FetchResult result) {
+        listener.onResult(requests.getRequestId(slot), result);
     }
 
     /** Records that a fault has held up a request for the last {@code durationNanos}. */
@@ -152,12 +195,12 @@ final class ClusterSession implements FetchSession {
         }
     }
 
-    synchronized void requestLocally(List<OpenRequest> requests) {
+    synchronized void requestLocally(IntList slots) {
         if (!closed) {
-            for (OpenRequest request : requests) {
-                openRequests.addRequest(request, null, 0);
-                localSession.requestDocument(request.slot, request.url, request.priority);
-            }
+            slots.forEach(slot -> {
+                requests.holdRequest(slot, LOCAL_HOLDER, 0);
+                localSession.requestDocument(slot, requests.getUrl(slot), requests.getPriority(slot));
+            });
             localSession.flushRequests();
         }
     }
@@ -167,53 +210,39 @@ final class ClusterSession implements FetchSession {
      * the connection's lock, so it must not take this session's.
      */
     boolean addSender(RequestSender sender) {
-        senders.add(sender);
+        sendersByHolderId.put(sender.getHolderId(), sender);
         return !closed;
     }
 
     boolean hasSender(RequestSender sender) {
-        return senders.contains(sender);
+        return sendersByHolderId.containsKey(sender.getHolderId());
     }
 
-    /** Records that {@code sender} holds {@code request}. The caller has reserved capacity, which removal releases. */
-    void addRequest(OpenRequest request, RequestSender sender, long sentNanos) {
-        openRequests.addRequest(request, sender, sentNanos);
-        if (closed) {
-            // close() may have passed this slot already.
-            removeRequest(request.slot);
-        }
+    /** Keeps a request that has no holder until {@link #routeDeferredRequests}. */
+    void deferRequest(int slot) {
+        deferredRequests.addRequest(slot);
     }
 
-    /** Takes the request in {@code slot} from its holder. Returns null if {@link #close} has done so. */
-    @Nullable
-    OpenRequest removeRequest(int slot) {
-        OpenRequest request = openRequests.removeRequest(slot);
-        if (request != null && request.sender != null) {
-            request.sender.releaseCapacity();
-        }
-        return request;
-    }
-
-    void prefetchRequest(int slot, Prefetcher prefetcher) {
-        openRequests.prefetchRequest(slot, prefetcher);
-    }
-
-    Stream<OpenRequest> streamRequests(RequestSender sender) {
-        return openRequests.streamRequests().filter(request -> sender.equals(request.sender));
-    }
-
-    /** Takes the request in {@code slot} from its holder, which has no result for it, and routes it again. */
-    void retryRequest(int slot) {
-        OpenRequest request = removeRequest(slot);
-        if (request != null) {
-            router.retryRequest(request);
+    void routeDeferredRequests() {
+        DeferredRequests.Batch deferred = deferredRequests.takeRequests();
+        if (deferred != null) {
+            recordFaultDelay(deferred.waitNanos());
+            RequestBatch retries = new RequestBatch(this, router);
+            deferred.slots()
+                    .forEach(slot -> retries.addRequest(slot, requests.getUrl(slot), requests.getPriority(slot)));
+            retries.sendRequests();
         }
     }
 
     private void onLocalResult(int slot, FetchResult result) {
-        OpenRequest request = removeRequest(slot);
-        if (request != null) {
-            deliverResult(request.requestId, result);
+        if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
+            deliverResult(slot, result);
+        }
+    }
+
+    private void onLocalReturn(int slot) {
+        if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
+            router.retryRequest(this, slot);
         }
     }
 }

@@ -7,7 +7,6 @@ import io.ltq.api.Reason;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
-import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Absent;
 import io.ltq.engine.spi.FetchResult.Denied;
@@ -15,6 +14,7 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.engine.spi.FetchResult.NotRdf;
 import io.ltq.engine.spi.FetchResult.Redirected;
+import io.ltq.engine.spi.LinkHint;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.stream.Stream;
@@ -38,38 +38,27 @@ final class FetchCodec {
     private static final byte PROJECTED = 6;
     private static final int ALL_PREDICATES = -1;
 
-    // The flags of a request number. Its slot lies between them, and an owner that ignores one still echoes it.
-    private static final int URGENT_FLAG = 1;
-    private static final int NEAR_SEED_FLAG = 1 << 29;
-    private static final int BACKGROUND_FLAG = 1 << 30;
-    private static final int BULK_FLAGS = BACKGROUND_FLAG | NEAR_SEED_FLAG;
+    private static final byte NO_CREDENTIAL = 0;
+    private static final byte BEARER_CREDENTIAL = 1;
+    private static final byte JSON_CREDENTIAL = 2;
+
+    record Request(int number, String url, @Nullable LinkHint hint) {}
 
     private String contentType = "";
 
-    /** Returns the number that identifies a request of a session and carries its priority. */
-    static int toRequestNumber(int slot, FetchPriority priority) {
-        return (slot << 1)
-                | switch (priority) {
-                    case URGENT -> URGENT_FLAG;
-                    case NEAR_SEED -> NEAR_SEED_FLAG;
-                    case NORMAL -> 0;
-                    case BACKGROUND -> BACKGROUND_FLAG;
-                    case BULK -> BULK_FLAGS;
-                };
+    static void writeHint(ByteBuf output, LinkHint hint) {
+        Frames.writeString(output, hint.fragment());
+        output.writeLong(hint.predicateMask()).writeByte(hint.priority().ordinal());
     }
 
-    static int toSlot(int requestNumber) {
-        return (requestNumber & (NEAR_SEED_FLAG - 1)) >>> 1;
+    private static LinkHint readHint(ByteBuf input) {
+        return new LinkHint(Frames.readString(input), input.readLong(), RequestNumber.getPriority(input.readByte()));
     }
 
-    static FetchPriority toPriority(int requestNumber) {
-        return switch (requestNumber & (URGENT_FLAG | NEAR_SEED_FLAG | BACKGROUND_FLAG)) {
-            case URGENT_FLAG -> FetchPriority.URGENT;
-            case NEAR_SEED_FLAG -> FetchPriority.NEAR_SEED;
-            case BACKGROUND_FLAG -> FetchPriority.BACKGROUND;
-            case BULK_FLAGS -> FetchPriority.BULK;
-            default -> FetchPriority.NORMAL;
-        };
+    /** Reads a request's number, URL and hint from a frame of requests or followed links. */
+    static Request readRequest(ByteBuf input) {
+        int number = input.readInt();
+        return new Request(number, Frames.readString(input), RequestNumber.isHinted(number) ? readHint(input) : null);
     }
 
     static void writePredicates(ByteBuf output, @Nullable PredicateSet predicates) {
@@ -92,28 +81,42 @@ final class FetchCodec {
 
     static void writeContext(ByteBuf output, FetchContext context, long faultDelayNanos, long nowNanos) {
         Frames.writeString(output, context.user());
-        PodCredential credential = context.credential();
-        output.writeBoolean(credential != null);
-        if (credential != null) {
-            Frames.writeJson(output, credential);
-        }
+        writeCredential(output, context.credential());
         output.writeLong(context.acceptedAtNanos() - nowNanos);
         output.writeLong(context.deadlineNanos() + faultDelayNanos - nowNanos);
         output.writeInt(context.fetchTimeoutMs()).writeInt(context.maxAgeSeconds());
         output.writeLong(context.queryHash());
     }
 
-    /** Reads a context that ends at {@code endIndex}. Its last field is optional. */
-    static FetchContext readContext(ByteBuf input, int endIndex, @Nullable PredicateSet predicates, long nowNanos) {
+    static FetchContext readContext(ByteBuf input, @Nullable PredicateSet predicates, long nowNanos) {
         return new FetchContext(
                 Frames.readString(input),
-                input.readBoolean() ? Frames.readJson(input, PodCredential.class) : null,
+                readCredential(input),
                 nowNanos + input.readLong(),
                 nowNanos + input.readLong(),
                 input.readInt(),
                 input.readInt(),
                 predicates,
-                input.readerIndex() < endIndex ? input.readLong() : FetchContext.NO_QUERY_HASH);
+                input.readLong());
+    }
+
+    /** Every query opens a session at every owner, so the usual credential avoids JSON. */
+    private static void writeCredential(ByteBuf output, @Nullable PodCredential credential) {
+        if (credential == null) {
+            output.writeByte(NO_CREDENTIAL);
+        } else if (credential instanceof PodCredential.Bearer bearer) {
+            Frames.writeString(output.writeByte(BEARER_CREDENTIAL), bearer.token());
+        } else {
+            Frames.writeJson(output.writeByte(JSON_CREDENTIAL), credential);
+        }
+    }
+
+    private static @Nullable PodCredential readCredential(ByteBuf input) {
+        return switch (input.readByte()) {
+            case NO_CREDENTIAL -> null;
+            case BEARER_CREDENTIAL -> new PodCredential.Bearer(Frames.readString(input));
+            default -> Frames.readJson(input, PodCredential.class);
+        };
     }
 
     void writeResult(ByteBuf output, FetchResult result, long acceptedAtNanos) {

@@ -3,6 +3,7 @@ package io.ltq.cluster.peer;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
 
 /** Dispatches one connection's frames to this node's two roles on it, executor and owner. */
 record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, RequestServer server) implements PeerHandler {
@@ -11,12 +12,13 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
         switch (type) {
             case Frames.OPEN_SESSION -> server.readOpenSession(input);
             case Frames.USE_PREDICATES -> server.readPredicates(input);
-            case Frames.REQUEST -> server.readRequest(input);
+            case Frames.REQUESTS -> server.readRequests(input);
             case Frames.DEADLINE -> server.readDeadline(input);
             case Frames.CREDENTIAL -> server.readCredential(input);
             case Frames.CLOSE_SESSION -> server.readCloseSession(input);
             case Frames.READ_BODY -> server.readChunkRequest(input);
             case Frames.RELEASE_BODY -> server.readBodyRelease(input);
+            case Frames.FOLLOWED_LINKS -> sender.readFollowedLinks(input);
             case Frames.RESULT -> sender.readResult(input);
             case Frames.LARGE_RESULT -> sender.readLargeResult(input);
             case Frames.RETURNED -> sender.readReturnedRequest(input);
@@ -24,16 +26,13 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.POOL_DELAY -> sender.readPoolDelay(input);
             case Frames.OCCUPANCY -> sender.readOccupancy(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
-            default -> {
-                // A frame that a later release added.
-            }
+            default -> throw new CorruptedFrameException("unknown frame type " + type);
         }
     }
 
     @Override
     public void onBatchEnd() {
         server.flushSessions();
-        sender.deliverResults();
         sender.sendQueuedRequests();
     }
 

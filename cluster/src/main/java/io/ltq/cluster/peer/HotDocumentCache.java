@@ -1,10 +1,8 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.engine.rdf.PredicateSet;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,7 +35,6 @@ final class HotDocumentCache {
     private final byte[] entryFingerprints = new byte[SLOT_COUNT];
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
     private final AtomicLong byteCount = new AtomicLong();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final long maxBytes;
     private int nextEvictionSlot;
 
@@ -45,41 +42,31 @@ final class HotDocumentCache {
         this.maxBytes = Math.min(MAX_BYTES, maxBytes);
     }
 
-    /** Overlaps the cache misses of the following lookups of {@code requests}. */
-    void prefetchSlots(List<OpenRequest> requests, @Nullable PredicateSet predicates) {
-        int[] slots = new int[requests.size()];
-        for (int index = 0; index < slots.length; index++) {
-            slots[index] = toSlot(computeHash(requests.get(index).url, predicates));
-        }
-        int sum = 0;
-        for (int slot : slots) {
-            sum += entryFingerprints[slot];
-        }
-        prefetcher.consumeValue(sum);
-    }
-
     /** Returns a cached document, which the caller must check with {@link #isFresh}. */
     @Nullable
     Fetched findDocument(String url, @Nullable PredicateSet predicates) {
-        int hash = computeHash(url, predicates);
+        int hash = computeHash(url.hashCode(), predicates);
         Entry entry = entryFingerprints[toSlot(hash)] == toFingerprint(hash) ? entries.get(toSlot(hash)) : null;
         return entry != null && entry.url().equals(url) && Objects.equals(entry.predicates(), predicates)
                 ? entry.document()
                 : null;
     }
 
-    void offerDocument(String url, @Nullable PredicateSet predicates, Fetched document) {
+    /** Records that a document has arrived, and returns whether it should be stored. */
+    boolean recordArrival(int urlHash, @Nullable PredicateSet predicates, Fetched document) {
         if (document.sharedLifetimeNanos() <= 0) {
-            return;
+            return false;
         }
-        int hash = computeHash(url, predicates);
-        int slot = toSlot(hash);
-        if (lastArrivalFingerprints[slot] != toFingerprint(hash)) {
-            lastArrivalFingerprints[slot] = toFingerprint(hash);
-        } else if (byteCount.get() + document.body().length <= maxBytes) {
-            replaceEntry(slot, new Entry(url, predicates, document));
-            entryFingerprints[slot] = toFingerprint(hash);
-        }
+        int hash = computeHash(urlHash, predicates);
+        boolean isRepeated = lastArrivalFingerprints[toSlot(hash)] == toFingerprint(hash);
+        lastArrivalFingerprints[toSlot(hash)] = toFingerprint(hash);
+        return isRepeated && byteCount.get() + document.body().length <= maxBytes;
+    }
+
+    void storeDocument(String url, @Nullable PredicateSet predicates, Fetched document) {
+        int hash = computeHash(url.hashCode(), predicates);
+        replaceEntry(toSlot(hash), new Entry(url, predicates, document));
+        entryFingerprints[toSlot(hash)] = toFingerprint(hash);
     }
 
     /** Examines the next part of the table. */
@@ -102,8 +89,8 @@ final class HotDocumentCache {
         byteCount.addAndGet(Entry.countBytes(entry) - (long) Entry.countBytes(entries.getAndSet(slot, entry)));
     }
 
-    private static int computeHash(String url, @Nullable PredicateSet predicates) {
-        return HashCommon.mix(url.hashCode() + Objects.hashCode(predicates));
+    private static int computeHash(int urlHash, @Nullable PredicateSet predicates) {
+        return HashCommon.mix(urlHash + Objects.hashCode(predicates));
     }
 
     private static int toSlot(int hash) {

@@ -7,6 +7,7 @@ public enum PeerCounter {
     REQUESTS_SENT("Document requests sent to other nodes"),
     REQUESTS_SERVED("Document requests received from other nodes"),
     REQUESTS_REROUTED("Requests routed again because their owner changed or its connection was lost"),
+    LINKS_FOLLOWED("Documents that this owner requested before their query did, as links within a pod"),
     RESULTS_REPLAYED("Requests of resumed queries answered with results fetched for their lost executor"),
     HOT_CACHE_HITS("Requests answered from the executor's cache of shareable documents"),
     LARGE_BODIES_TRANSFERRED("Large bodies downloaded from their owners"),

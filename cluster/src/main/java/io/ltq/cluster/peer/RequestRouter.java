@@ -4,23 +4,17 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.spi.FetchContext;
-import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
-import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes each request to the owner of its pod. A request without a reachable owner waits here, as fault delay, and
+ * Finds the owner of each request's pod. A request without a reachable owner waits in its session, as fault delay, and
  * never fails. Thread-safe.
  */
 final class RequestRouter {
@@ -38,17 +32,11 @@ final class RequestRouter {
         }
     }
 
-    private record WaitingRequest(OpenRequest request, long sinceNanos) {}
-
     private final TransportContext context;
     private final Membership membership;
     private final SenderLookup senders;
     private final long maxCacheBytes;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
-
-    /** Bounded by the open requests of this node's queries. */
-    private final BlockingQueue<WaitingRequest> waitingRequests = new LinkedBlockingQueue<>();
-
     private volatile PolicyState policyState;
 
     RequestRouter(TransportContext context, SenderLookup senders, long maxCacheBytes) {
@@ -76,45 +64,58 @@ final class RequestRouter {
         return sessions.values();
     }
 
-    /** Routes requests of {@code session}. Each owner's connection is looked up and locked once for all its requests. */
-    void routeRequests(ClusterSession session, List<OpenRequest> requests) {
-        PolicyState state = policyState;
-        FetchContext fetchContext = session.getContext();
-        long nowNanos = context.time().getNanos();
-        state.hotDocuments().prefetchSlots(requests, fetchContext.predicates());
-        // Equal members that are not the same instance only split a batch.
-        IdentityHashMap<@Nullable Member, List<OpenRequest>> requestsByOwner = new IdentityHashMap<>();
-        for (OpenRequest request : requests) {
-            Fetched cached = state.hotDocuments().findDocument(request.url, fetchContext.predicates());
-            if (cached != null && HotDocumentCache.isFresh(cached, fetchContext.maxAgeSeconds(), nowNanos)) {
-                context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
-                session.deliverResult(request.requestId, cached);
-            } else {
-                int shard = state.locator().getShard(request.url);
-                membership.countRequest(shard);
-                Member owner = membership.getOwner(shard);
-                requestsByOwner
-                        .computeIfAbsent(owner, unused -> new ArrayList<>())
-                        .add(request);
-            }
-        }
-        requestsByOwner.forEach((owner, batch) -> sendRequests(owner, session, batch));
+    int getShard(String url) {
+        return policyState.locator().getShard(url);
     }
 
-    /** Delivers the result that another node fetched. */
-    void completeRequest(OpenRequest request, FetchResult result) {
-        if (result instanceof Fetched document) {
-            policyState
-                    .hotDocuments()
-                    .offerDocument(request.url, request.session.getContext().predicates(), document);
+    /** Returns the owner for a request of {@code url}, which it counts; null without members. */
+    @Nullable
+    Member findOwner(String url) {
+        int shard = getShard(url);
+        membership.countRequest(shard);
+        return membership.getOwner(shard);
+    }
+
+    @Nullable
+    RequestSender findSender(@Nullable Member owner) {
+        return owner == null ? null : senders.findSender(owner);
+    }
+
+    /** Takes the requests for an owner that is this node, or cannot be reached. */
+    void routeWithoutConnection(@Nullable Member owner, ClusterSession session, IntList slots) {
+        if (membership.getSelf().equals(owner)) {
+            session.requestLocally(slots);
+        } else {
+            slots.forEach(session::deferRequest);
         }
-        request.session.deliverResult(request.requestId, result);
+    }
+
+    /** Returns this node's copy of {@code url} if it may serve the query. */
+    @Nullable
+    Fetched findHotDocument(String url, FetchContext fetchContext) {
+        Fetched cached = policyState.hotDocuments().findDocument(url, fetchContext.predicates());
+        if (cached == null
+                || !HotDocumentCache.isFresh(
+                        cached, fetchContext.maxAgeSeconds(), context.time().getNanos())) {
+            return null;
+        }
+        context.counters().addCount(PeerCounter.HOT_CACHE_HITS, 1);
+        return cached;
+    }
+
+    /** Offers the cache a document that another node has fetched for the request in {@code slot}. */
+    void offerHotDocument(ClusterSession session, int slot, Fetched document) {
+        HotDocumentCache cache = policyState.hotDocuments();
+        RequestTable requests = session.getRequests();
+        if (cache.recordArrival(requests.getUrlHash(slot), session.getContext().predicates(), document)) {
+            cache.storeDocument(requests.getUrl(slot), session.getContext().predicates(), document);
+        }
     }
 
     /** Takes back a request that its owner returned or lost. It waits for a change, since views may still disagree. */
-    void retryRequest(OpenRequest request) {
+    void retryRequest(ClusterSession session, int slot) {
         context.counters().addCount(PeerCounter.REQUESTS_REROUTED, 1);
-        deferRequest(request);
+        session.deferRequest(slot);
     }
 
     /** Follows the policy and routes the waiting requests. One thread calls it, periodically and after each change. */
@@ -124,37 +125,9 @@ final class RequestRouter {
             policyState = new PolicyState(policy, maxCacheBytes);
         }
         policyState.hotDocuments().evictExpiredDocuments(context.time().getNanos());
-        sessions.values().forEach(ClusterSession::recordLocalDelay);
-        routeWaitingRequests();
-    }
-
-    private void sendRequests(@Nullable Member owner, ClusterSession session, List<OpenRequest> requests) {
-        RequestSender sender = owner == null ? null : senders.findSender(owner);
-        if (sender != null) {
-            sender.sendRequests(session, requests);
-        } else if (membership.getSelf().equals(owner)) {
-            session.requestLocally(requests);
-        } else {
-            requests.forEach(this::deferRequest);
+        for (ClusterSession session : sessions.values()) {
+            session.recordLocalDelay();
+            session.routeDeferredRequests();
         }
-    }
-
-    private void deferRequest(OpenRequest request) {
-        waitingRequests.add(new WaitingRequest(request, context.time().getNanos()));
-    }
-
-    private void routeWaitingRequests() {
-        List<WaitingRequest> batch = new ArrayList<>();
-        waitingRequests.drainTo(batch);
-        batch.stream()
-                .filter(waiting -> !waiting.request().session.isClosed())
-                .collect(Collectors.groupingBy(waiting -> waiting.request().session))
-                .forEach((session, waiting) -> {
-                    session.recordFaultDelay(
-                            context.time().getNanos() - waiting.get(0).sinceNanos());
-                    routeRequests(
-                            session,
-                            waiting.stream().map(WaitingRequest::request).toList());
-                });
     }
 }

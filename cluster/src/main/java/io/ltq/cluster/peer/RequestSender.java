@@ -1,34 +1,40 @@
 package io.ltq.cluster.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.LinkHint;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The executor's side of one connection. It holds each request until its result arrives, and gives it back to the
  * router if the connection closes first.
  *
- * <p>{@link #sendRequests}, {@link #releaseCapacity}, {@link #getQueuedCount} and {@link #closeSession} are thread-safe. The
- * other methods run on the connection's event loop.
+ * <p>The methods that read a frame, {@link #recordFaultDelays} and {@link #retryOpenRequests} run on the connection's event
+ * loop. The others are thread-safe.
  */
 final class RequestSender {
+    private static final AtomicInteger LAST_HOLDER_ID = new AtomicInteger();
 
     /** A message is encoded whole, so its size adds to the buffer memory that a slow owner can occupy. */
-    private static final int MAX_REQUESTS_PER_MESSAGE = 32;
+    private static final int MAX_REQUESTS_PER_MESSAGE = 128;
 
     private static final int MAX_QUEUED_REQUESTS_PER_MESSAGE = 4096;
 
@@ -37,8 +43,7 @@ final class RequestSender {
     private final RequestRouter router;
     private final BodyDownloader bodyDownloader;
     private final FetchCodec codec = new FetchCodec();
-    private final List<ReceivedResult> receivedResults = new ArrayList<>();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final int holderId = LAST_HOLDER_ID.incrementAndGet();
     private final RequestWindow window;
 
     /** The sessions whose context the owner has; used only while writing frames. */
@@ -48,7 +53,9 @@ final class RequestSender {
     private @Nullable PredicateSet announcedPredicates;
 
     /** Dates requests to within a tick, which saves a clock read per request. */
-    private volatile long lastTickNanos;
+    private volatile int lastTickMillis;
+
+    private volatile boolean closed;
 
     RequestSender(
             PeerConnection connection, TransportContext context, RequestRouter router, BodyDownloader bodyDownloader) {
@@ -57,27 +64,39 @@ final class RequestSender {
         this.router = router;
         this.bodyDownloader = bodyDownloader;
         this.window = new RequestWindow(context.countPeers());
-        this.lastTickNanos = context.time().getNanos();
+        this.lastTickMillis = readClockMillis();
     }
 
-    /** Sends {@code requests}, which the caller must not modify, with one message per run of equal priorities. */
-    void sendRequests(ClusterSession session, List<OpenRequest> requests) {
-        int start = 0;
-        for (int end = 1; end <= requests.size(); end++) {
-            FetchPriority priority = requests.get(start).priority;
-            if (end == requests.size()
-                    || requests.get(end).priority != priority
-                    || end - start == MAX_REQUESTS_PER_MESSAGE) {
-                connection.sendMessage(
-                        new RequestMessage(this, session, requests.subList(start, end)),
-                        priority == FetchPriority.URGENT);
-                start = end;
-            }
+    int getHolderId() {
+        return holderId;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Sends the requests in {@code slots}, which it does not retain. */
+    void sendRequests(ClusterSession session, IntList slots, boolean isUrgent) {
+        for (int start = 0; start < slots.size(); start += MAX_REQUESTS_PER_MESSAGE) {
+            int[] messageSlots = new int[Math.min(MAX_REQUESTS_PER_MESSAGE, slots.size() - start)];
+            slots.getElements(start, messageSlots, 0, messageSlots.length);
+            connection.sendMessage(new RequestMessage(this, session, messageSlots), isUrgent);
         }
     }
 
-    void releaseCapacity() {
-        window.closeRequest();
+    /** Holds a request that the owner has started by itself. */
+    void adoptRequest(ClusterSession session, int slot) {
+        window.openRequest();
+        holdRequest(session, slot);
+    }
+
+    /** Returns whether this connection held the request. It does not if the session has been closed. */
+    boolean releaseRequest(ClusterSession session, int slot) {
+        boolean wasHeld = session.getRequests().releaseRequest(slot, holderId);
+        if (wasHeld) {
+            window.closeRequest();
+        }
+        return wasHeld;
     }
 
     int getQueuedCount() {
@@ -96,30 +115,28 @@ final class RequestSender {
         connection.sendMessage(output -> writeCloseSession(output, session), false);
     }
 
-    void readResult(ByteBuf input) {
+    void readFollowedLinks(ByteBuf input) {
+        int endIndex = Frames.getPayloadEnd(input);
         ClusterSession session = router.findSession(input.readLong());
-        int slot = FetchCodec.toSlot(input.readInt());
-        FetchResult result = decodeResult(input, session);
-        if (session != null) {
-            receivedResults.add(new ReceivedResult(session, slot, result));
+        while (session != null && input.readerIndex() < endIndex) {
+            FetchCodec.Request link = FetchCodec.readRequest(input);
+            session.getFollowedLinks().addLink(this, link.number(), link.url());
         }
     }
 
-    /** Delivers the results read so far. Their requests were last used on another core, so they are prefetched. */
-    void deliverResults() {
-        for (ReceivedResult received : receivedResults) {
-            received.session().prefetchRequest(received.slot(), prefetcher);
+    void readResult(ByteBuf input) {
+        ClusterSession session = router.findSession(input.readLong());
+        int requestNumber = input.readInt();
+        FetchResult result = decodeResult(input, session);
+        if (session != null) {
+            closeRequest(session, requestNumber, result);
         }
-        for (ReceivedResult received : receivedResults) {
-            completeRequest(received.session(), received.slot(), received.result());
-        }
-        receivedResults.clear();
     }
 
     /** The request stays open while its body is downloaded, so that a lost connection sends it again. */
     void readLargeResult(ByteBuf input) {
         ClusterSession session = router.findSession(input.readLong());
-        int slot = FetchCodec.toSlot(input.readInt());
+        int requestNumber = input.readInt();
         long bodyId = input.readLong();
         int bodyLength = input.readInt();
         Fetched document = (Fetched) decodeResult(input, session);
@@ -130,14 +147,14 @@ final class RequestSender {
                     bodyId,
                     bodyLength,
                     document.sha256(),
-                    body -> completeRequest(session, slot, document.withBody(body, null)));
+                    body -> closeRequest(session, requestNumber, document.withBody(body, null)));
         }
     }
 
     void readReturnedRequest(ByteBuf input) {
         ClusterSession session = router.findSession(input.readLong());
         if (session != null) {
-            session.retryRequest(FetchCodec.toSlot(input.readInt()));
+            closeRequest(session, input.readInt(), null);
         }
     }
 
@@ -160,7 +177,7 @@ final class RequestSender {
      * to every session that has used the connection: if this node's network is at fault, its local requests are slow too.
      */
     void recordFaultDelays() {
-        lastTickNanos = context.time().getNanos();
+        lastTickMillis = readClockMillis();
         long delayNanos = connection.getFaultDelayNanos();
         if (delayNanos > 0) {
             router.getSessions().stream()
@@ -183,58 +200,94 @@ final class RequestSender {
 
     /** The time since a request was sent is lost, because the next owner starts its pod's timeout anew. */
     void retryOpenRequests() {
-        long nowNanos = context.time().getNanos();
+        closed = true;
+        int nowMillis = readClockMillis();
         for (ClusterSession session : router.getSessions()) {
-            session.streamRequests(this).forEach(request -> {
-                session.recordFaultDelay(nowNanos - request.sentNanos);
-                session.retryRequest(request.slot);
+            session.getFollowedLinks().removeLinks(this);
+            RequestTable requests = session.getRequests();
+            requests.streamHeldSlots().forEach(slot -> {
+                if (releaseRequest(session, slot)) {
+                    session.recordFaultDelay(MILLISECONDS.toNanos(nowMillis - requests.getHeldSinceMillis(slot)));
+                    router.retryRequest(session, slot);
+                }
             });
         }
-        window.drainQueue().forEach(router::retryRequest);
+        window.drainQueue().forEach(request -> router.retryRequest(request.session(), request.slot()));
     }
 
     private FetchResult decodeResult(ByteBuf input, @Nullable ClusterSession session) {
         return codec.readResult(input, session == null ? null : session.getContext());
     }
 
-    private void completeRequest(ClusterSession session, int slot, FetchResult result) {
-        OpenRequest request = session.removeRequest(slot);
-        if (request != null) {
-            router.completeRequest(request, result);
+    /** Delivers {@code result}, or routes the request again if that is null. */
+    private void closeRequest(ClusterSession session, int requestNumber, @Nullable FetchResult result) {
+        int slot = RequestNumber.isFollowedLink(requestNumber)
+                ? session.getFollowedLinks().closeLink(this, requestNumber, result)
+                : RequestNumber.getSlot(requestNumber);
+        if (slot < 0 || !releaseRequest(session, slot)) {
+            return;
         }
+        if (result == null) {
+            router.retryRequest(session, slot);
+            return;
+        }
+        if (result instanceof Fetched document) {
+            router.offerHotDocument(session, slot, document);
+        }
+        session.deliverResult(slot, result);
     }
 
-    private void writeRequests(ByteBuf output, ClusterSession session, List<OpenRequest> requests) {
+    private void writeRequests(ByteBuf output, ClusterSession session, int[] slots) {
         boolean announced = announcedSessionIds.contains(session.getId());
         if (!announced && !session.addSender(this)) {
             return;
         }
-        List<OpenRequest> admitted = requests.subList(0, window.admitRequests(requests));
-        holdRequests(admitted);
+        int admittedCount = window.admitRequests(session, slots);
+        for (int index = 0; index < admittedCount; index++) {
+            holdRequest(session, slots[index]);
+        }
         if (!announced) {
             writeOpenSession(output, session);
         }
-        admitted.forEach(request -> writeRequest(output, request));
+        writeRequestFrame(output, session, slots, admittedCount);
     }
 
     /** Their sessions are open at the owner, because closing one there drops its queued requests. */
     private void writeQueuedRequests(ByteBuf output) {
-        List<OpenRequest> admitted = window.admitQueuedRequests(MAX_QUEUED_REQUESTS_PER_MESSAGE);
-        holdRequests(admitted);
-        admitted.forEach(request -> writeRequest(output, request));
+        List<RequestWindow.QueuedRequest> admitted = window.admitQueuedRequests(MAX_QUEUED_REQUESTS_PER_MESSAGE);
+        admitted.forEach(request -> holdRequest(request.session(), request.slot()));
+        admitted.forEach(request -> writeRequestFrame(output, request.session(), new int[] {request.slot()}, 1));
     }
 
     /** Must precede encoding, whose failure closes the connection and so retries only the requests that it holds. */
-    private void holdRequests(List<OpenRequest> requests) {
-        requests.forEach(request -> request.session.addRequest(request, this, lastTickNanos));
-        context.counters().addCount(PeerCounter.REQUESTS_SENT, requests.size());
+    private void holdRequest(ClusterSession session, int slot) {
+        session.getRequests().holdRequest(slot, holderId, lastTickMillis);
+        if (session.isClosed()) {
+            // Its close() may have passed this slot already.
+            releaseRequest(session, slot);
+        }
     }
 
-    private static void writeRequest(ByteBuf output, OpenRequest request) {
-        int startIndex = Frames.beginFrame(output, Frames.REQUEST);
-        output.writeLong(request.session.getId()).writeInt(FetchCodec.toRequestNumber(request.slot, request.priority));
-        Frames.writeString(output, request.url);
+    private void writeRequestFrame(ByteBuf output, ClusterSession session, int[] slots, int count) {
+        RequestTable requests = session.getRequests();
+        int startIndex = Frames.beginFrame(output, Frames.REQUESTS);
+        output.writeLong(session.getId());
+        for (int index = 0; index < count; index++) {
+            int slot = slots[index];
+            FetchPriority priority = requests.getPriority(slot);
+            LinkHint hint = priority.isNearSeed() ? session.takeHint(slot) : null;
+            requests.writeUrl(slot, output.writeInt(RequestNumber.ofSlot(slot, priority, hint != null)));
+            if (hint != null) {
+                FetchCodec.writeHint(output, hint);
+            }
+        }
         Frames.endFrame(output, startIndex);
+        context.counters().addCount(PeerCounter.REQUESTS_SENT, count);
+    }
+
+    /** Only differences of these values have a meaning. */
+    private int readClockMillis() {
+        return (int) NANOSECONDS.toMillis(context.time().getNanos());
     }
 
     private void writeOpenSession(ByteBuf output, ClusterSession session) {
@@ -283,18 +336,16 @@ final class RequestSender {
         }
     }
 
-    private record ReceivedResult(ClusterSession session, int slot, FetchResult result) {}
-
-    private record RequestMessage(RequestSender sender, ClusterSession session, List<OpenRequest> requests)
+    private record RequestMessage(RequestSender sender, ClusterSession session, int[] slots)
             implements OutboundMessage {
         @Override
         public void writeFrames(ByteBuf output) {
-            sender.writeRequests(output, session, requests);
+            sender.writeRequests(output, session, slots);
         }
 
         @Override
         public void onDiscarded() {
-            requests.forEach(sender.router::retryRequest);
+            Arrays.stream(slots).forEach(slot -> sender.router.retryRequest(session, slot));
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class RequestServer {
     private final PeerConnection connection;
     private final TransportContext context;
     private final ReplayingFetcher localFetcher;
+    private final ToIntFunction<String> shardFunction;
     private final ResultHistory history;
     private final FetchCodec codec = new FetchCodec();
     private final Long2ObjectMap<ServedSession> sessions = new Long2ObjectOpenHashMap<>();
@@ -49,10 +51,15 @@ final class RequestServer {
     private long nextBodyId;
     private @Nullable PredicateSet nextPredicates;
 
-    RequestServer(PeerConnection connection, TransportContext context, ReplayingFetcher localFetcher) {
+    RequestServer(
+            PeerConnection connection,
+            TransportContext context,
+            ReplayingFetcher localFetcher,
+            ToIntFunction<String> shardFunction) {
         this.connection = connection;
         this.context = context;
         this.localFetcher = localFetcher;
+        this.shardFunction = shardFunction;
         this.history = new ResultHistory(context);
     }
 
@@ -73,21 +80,22 @@ final class RequestServer {
     }
 
     void readOpenSession(ByteBuf input) {
-        int endIndex = Frames.getEndIndex(input, input.readerIndex() - Frames.HEADER_BYTES);
         long sessionId = input.readLong();
-        FetchContext fetchContext = FetchCodec.readContext(
-                input, endIndex, nextPredicates, context.time().getNanos());
+        FetchContext fetchContext =
+                FetchCodec.readContext(input, nextPredicates, context.time().getNanos());
         sessions.put(sessionId, new ServedSession(sessionId, fetchContext));
     }
 
-    void readRequest(ByteBuf input) {
-        history.recordRequest(input);
+    void readRequests(ByteBuf input) {
+        history.recordRequests(input);
+        int endIndex = Frames.getPayloadEnd(input);
         ServedSession session = sessions.get(input.readLong());
-        int requestNumber = input.readInt();
-        session.localSession.requestDocument(
-                requestNumber, Frames.readString(input), FetchCodec.toPriority(requestNumber));
-        if (session.unflushedRequestCount++ == 0) {
-            unflushedSessions.add(session);
+        while (input.readerIndex() < endIndex) {
+            FetchCodec.Request request = FetchCodec.readRequest(input);
+            if (request.hint() != null) {
+                session.follower.addHint(request.number(), request.url(), request.hint());
+            }
+            session.requestDocument(request.number(), request.url());
         }
     }
 
@@ -177,7 +185,8 @@ final class RequestServer {
     /** Passes the history to another thread, because decoding that of a large query would stall the event loop. */
     private void retainSessions(Map<Long, RetainedSession> retainedById) {
         CompletableFuture<Void> restored = CompletableFuture.runAsync(
-                        () -> history.restoreSessions(retainedById, new FetchCodec()::readResult),
+                        () -> history.restoreSessions(
+                                retainedById, RequestServer::restoreRequest, new FetchCodec()::readResult),
                         context.backgroundExecutor())
                 .whenComplete((unused, failure) -> {
                     if (failure != null) {
@@ -190,10 +199,16 @@ final class RequestServer {
                 sessions.get(sessionId.longValue()).retained = restored.thenApply(unused -> retained));
     }
 
+    private static void restoreRequest(ByteBuf input, RetainedSession session) {
+        FetchCodec.Request request = FetchCodec.readRequest(input);
+        session.addRequest(request.number(), request.url());
+    }
+
     private final class ServedSession {
         private final long id;
         private final FetchContext fetchContext;
         private final FetchSession localSession;
+        private final LinkFollower follower = new LinkFollower(shardFunction);
         private int unflushedRequestCount;
         private long reportedDelayNanos;
 
@@ -213,9 +228,41 @@ final class RequestServer {
                 receiver.thenAccept(session -> session.addResult(requestNumber, result));
                 return;
             }
+            if (RequestNumber.isHinted(requestNumber)) {
+                followLinks(follower.selectLinks(requestNumber, result));
+            }
             connection.sendMessage(
                     output -> writeResult(output, requestNumber, result),
-                    FetchCodec.toPriority(requestNumber) == FetchPriority.URGENT);
+                    RequestNumber.getPriority(requestNumber) == FetchPriority.URGENT);
+        }
+
+        /** Runs on any thread. The executor learns of the links before it can find them in their document. */
+        private void followLinks(List<LinkFollower.Link> links) {
+            if (links.isEmpty()) {
+                return;
+            }
+            connection.sendMessage(output -> writeLinks(output, links), false);
+            connection.runTask(() -> {
+                if (sessions.containsKey(id)) {
+                    links.forEach(link -> requestDocument(link.requestNumber(), link.url()));
+                    context.counters().addCount(PeerCounter.LINKS_FOLLOWED, links.size());
+                    flushSessions();
+                }
+            });
+        }
+
+        private void requestDocument(int requestNumber, String url) {
+            localSession.requestDocument(requestNumber, url, RequestNumber.getPriority(requestNumber));
+            if (unflushedRequestCount++ == 0) {
+                unflushedSessions.add(this);
+            }
+        }
+
+        private void writeLinks(ByteBuf output, List<LinkFollower.Link> links) {
+            int startIndex = Frames.beginFrame(output, Frames.FOLLOWED_LINKS);
+            output.writeLong(id);
+            links.forEach(link -> Frames.writeString(output.writeInt(link.requestNumber()), link.url()));
+            Frames.endFrame(output, startIndex);
         }
 
         /** Runs on any thread. */

@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
 import com.google.common.primitives.Longs;
+import io.ltq.engine.spi.FetchPriority;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,16 +32,17 @@ final class RequestWindow {
     private static final int MAX_OPEN_COUNT = 1_000_000;
 
     /** Among equal priorities the oldest query goes first, because only the end of a query frees its memory. */
-    private static final Comparator<OpenRequest> QUEUE_ORDER = Comparator.comparing(
-                    (OpenRequest request) -> request.priority)
-            .thenComparingLong(request -> request.session.getId())
-            .thenComparingInt(request -> request.slot);
+    private static final Comparator<QueuedRequest> QUEUE_ORDER = Comparator.comparing(QueuedRequest::priority)
+            .thenComparingLong(request -> request.session().getId())
+            .thenComparingInt(QueuedRequest::slot);
+
+    record QueuedRequest(ClusterSession session, int slot, FetchPriority priority) {}
 
     private final AtomicInteger openCount = new AtomicInteger();
     private volatile int size;
 
     // Guarded by this.
-    private final Queue<OpenRequest> queue = new PriorityQueue<>(QUEUE_ORDER);
+    private final Queue<QueuedRequest> queue = new PriorityQueue<>(QUEUE_ORDER);
     private final Map<ClusterSession, Integer> queuedCountsBySession = new HashMap<>();
     private volatile int queuedCount;
 
@@ -63,12 +65,13 @@ final class RequestWindow {
         size = (int) Math.max(OWNER_CAPACITY / executorCount, grownSize);
     }
 
-    /** Opens as many of the first {@code requests} as fit, returns their number and queues the others. */
-    int admitRequests(List<OpenRequest> requests) {
-        int admittedCount = queuedCount > 0 ? 0 : Math.min(requests.size(), getFreeCount());
+    /** Opens as many of the first {@code slots} as fit, returns their number and queues the others. */
+    int admitRequests(ClusterSession session, int[] slots) {
+        int admittedCount = queuedCount > 0 ? 0 : Math.min(slots.length, getFreeCount());
         openCount.addAndGet(admittedCount);
-        for (int index = admittedCount; index < requests.size(); index++) {
-            queueRequest(requests.get(index));
+        for (int index = admittedCount; index < slots.length; index++) {
+            queueRequest(new QueuedRequest(
+                    session, slots[index], session.getRequests().getPriority(slots[index])));
         }
         return admittedCount;
     }
@@ -78,13 +81,18 @@ final class RequestWindow {
     }
 
     /** Opens and returns the first queued requests that fit, at most {@code maxCount}. */
-    synchronized List<OpenRequest> admitQueuedRequests(int maxCount) {
-        List<OpenRequest> admitted = new ArrayList<>();
+    synchronized List<QueuedRequest> admitQueuedRequests(int maxCount) {
+        List<QueuedRequest> admitted = new ArrayList<>();
         for (int count = Math.min(maxCount, getFreeCount()); count > 0 && !queue.isEmpty(); count--) {
             admitted.add(removeFirstRequest());
         }
         openCount.addAndGet(admitted.size());
         return admitted;
+    }
+
+    /** Counts a request that is open at the owner already. */
+    void openRequest() {
+        openCount.incrementAndGet();
     }
 
     void closeRequest() {
@@ -94,13 +102,13 @@ final class RequestWindow {
     /** Drops the queued requests of {@code session}. */
     synchronized void removeSession(ClusterSession session) {
         if (queuedCountsBySession.remove(session) != null) {
-            queue.removeIf(request -> request.session.equals(session));
+            queue.removeIf(request -> request.session().equals(session));
             queuedCount = queue.size();
         }
     }
 
     /** Removes and returns all queued requests. */
-    synchronized List<OpenRequest> drainQueue() {
+    synchronized List<QueuedRequest> drainQueue() {
         return Stream.generate(this::removeFirstRequest).limit(queue.size()).toList();
     }
 
@@ -116,15 +124,15 @@ final class RequestWindow {
         return Math.max(0, size - openCount.get());
     }
 
-    private synchronized void queueRequest(OpenRequest request) {
+    private synchronized void queueRequest(QueuedRequest request) {
         queue.add(request);
-        queuedCountsBySession.merge(request.session, 1, Integer::sum);
+        queuedCountsBySession.merge(request.session(), 1, Integer::sum);
         queuedCount = queue.size();
     }
 
-    private OpenRequest removeFirstRequest() {
-        OpenRequest request = queue.remove();
-        queuedCountsBySession.computeIfPresent(request.session, (session, count) -> count == 1 ? null : count - 1);
+    private QueuedRequest removeFirstRequest() {
+        QueuedRequest request = queue.remove();
+        queuedCountsBySession.computeIfPresent(request.session(), (session, count) -> count == 1 ? null : count - 1);
         queuedCount = queue.size();
         return request;
     }

@@ -401,8 +401,7 @@ class ClusterFetcherTest {
     }
 
     private void startNodes(ClusterCertificates certificates) throws IOException {
-        PeerConfig config =
-                new PeerConfig("127.0.0.1", 0, certificates, PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL, Long.MAX_VALUE);
+        PeerConfig config = new PeerConfig("127.0.0.1", 0, certificates, Long.MAX_VALUE);
         executor = cluster.startNode(config, executorPods, 1);
         owner = cluster.startNode(config, ownerPods, 1);
         successor = cluster.startNode(config, successorPods, 1);

@@ -60,7 +60,7 @@ class HeadOfLineBlockingTest {
                 true);
         podFetcher = new PodFetcher(
                 FetchConfig.DEFAULT, () -> policy, SendAuthority.EXCLUSIVE, eventLoops, TimeSource.SYSTEM);
-        PeerConfig config = new PeerConfig("127.0.0.1", 0, null, PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL, Long.MAX_VALUE);
+        PeerConfig config = new PeerConfig("127.0.0.1", 0, null, Long.MAX_VALUE);
         Node owner = cluster.startNode(config, LocalFetcher.of(podFetcher), 1);
         executor = cluster.startNode(config, new ScriptedFetcher(), 1);
         cluster.connectNodes();

@@ -3,6 +3,7 @@ package io.ltq.cluster.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Access;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ class HotDocumentCacheTest {
                 .mapToObj(index -> PeerTestCluster.ORIGIN + "/pod/" + index)
                 .toList();
 
-        urls.forEach(url -> cache.offerDocument(url, null, DOCUMENT));
+        urls.forEach(url -> offerDocument(cache, url, null, DOCUMENT));
 
         assertThat(urls)
                 .filteredOn(url -> cache.findDocument(url, null) != null)
@@ -33,11 +34,17 @@ class HotDocumentCacheTest {
         Fetched large =
                 new Fetched(new byte[1001], "text/turtle", new byte[32], Access.ANONYMOUS, 0, 0, Long.MAX_VALUE);
 
-        cache.offerDocument(url, null, large);
-        cache.offerDocument(url, null, large);
+        offerDocument(cache, url, null, large);
+        offerDocument(cache, url, null, large);
         assertThat(cache.findDocument(url, null)).isNull();
 
-        cache.offerDocument(url, null, DOCUMENT);
+        offerDocument(cache, url, null, DOCUMENT);
         assertThat(cache.findDocument(url, null)).isSameAs(DOCUMENT);
+    }
+
+    private static void offerDocument(HotDocumentCache cache, String url, PredicateSet predicates, Fetched document) {
+        if (cache.recordArrival(url.hashCode(), predicates, document)) {
+            cache.storeDocument(url, predicates, document);
+        }
     }
 }

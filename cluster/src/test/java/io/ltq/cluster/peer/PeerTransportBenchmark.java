@@ -10,7 +10,6 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -48,9 +47,6 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
     @Option(names = "--body-bytes")
     int bodyBytes = 1000;
 
-    @Option(names = "--flush-interval-ms")
-    int flushIntervalMs = 10;
-
     @Option(names = "--certificates")
     Path certificateDirectory;
 
@@ -62,8 +58,7 @@ public final class PeerTransportBenchmark implements Callable<Integer> {
     public Integer call() throws Exception {
         ClusterCertificates certificates =
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory);
-        PeerConfig config =
-                new PeerConfig("127.0.0.1", 0, certificates, Duration.ofMillis(flushIntervalMs), Long.MAX_VALUE);
+        PeerConfig config = new PeerConfig("127.0.0.1", 0, certificates, Long.MAX_VALUE);
         PeerTestCluster cluster = new PeerTestCluster();
         List<ScriptedFetcher> pods =
                 Stream.generate(ScriptedFetcher::new).limit(nodeCount).toList();

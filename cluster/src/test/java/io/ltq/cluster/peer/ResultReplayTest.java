@@ -43,7 +43,7 @@ class ResultReplayTest {
 
     @BeforeEach
     void startNodes() throws IOException {
-        PeerConfig config = new PeerConfig("127.0.0.1", 0, null, PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL, Long.MAX_VALUE);
+        PeerConfig config = new PeerConfig("127.0.0.1", 0, null, Long.MAX_VALUE);
         executor = cluster.startNode(config, new ScriptedFetcher(), 1);
         owner = cluster.startNode(config, ownerPods, 1);
         successor = cluster.startNode(config, new ScriptedFetcher(), 1);
@@ -210,7 +210,7 @@ class ResultReplayTest {
     }
 
     private void fetchAndLoseExecutor(FetchContext context, List<FetchResult> results) {
-        ownerPods.requestHandler = request -> request.complete(results.get(FetchCodec.toSlot(request.id())));
+        ownerPods.requestHandler = request -> request.complete(results.get(RequestNumber.getSlot(request.id())));
         fetchDocuments(executor, context, results.size());
         ownerPods.requestHandler = request -> request.complete(FETCHED_AGAIN);
         loseExecutor();

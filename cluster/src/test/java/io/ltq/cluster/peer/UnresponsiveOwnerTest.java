@@ -102,8 +102,7 @@ class UnresponsiveOwnerTest {
         ScriptedFetcher pods = new ScriptedFetcher();
         pods.requestHandler = request -> request.complete(new FetchResult.Absent(404));
         EventLoopGroup eventLoop = Transports.createEventLoopGroup(1, nodeId);
-        PeerConfig config = new PeerConfig(
-                self.host(), self.peerPort(), null, PeerConfig.DEFAULT_MAX_FLUSH_INTERVAL, Long.MAX_VALUE);
+        PeerConfig config = new PeerConfig(self.host(), self.peerPort(), null, Long.MAX_VALUE);
         ClusterFetcher fetcher = ClusterFetcher.start(
                 config, membership, pods, () -> new byte[0], eventLoop, Runnable::run, TimeSource.SYSTEM);
         return new Node(

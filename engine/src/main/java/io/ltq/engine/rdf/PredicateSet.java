@@ -34,7 +34,7 @@ public final class PredicateSet {
     }
 
     /** Returns the number of the encoded predicate, or {@link TermDictionary#NONE}. */
-    int findPredicate(byte[] bytes, int offset, int length) {
+    public int findPredicate(byte[] bytes, int offset, int length) {
         return table.findBytes(bytes, offset, length);
     }
 

@@ -3,7 +3,9 @@ package io.ltq.engine.rdf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The triples of one document whose predicates are in a {@link PredicateSet}, in a form that needs no parsing. Nodes
@@ -17,7 +19,7 @@ import java.util.Arrays;
  *           the rest of the term
  * </pre>
  */
-final class TripleBlock {
+public final class TripleBlock {
     static final int SUBJECT = 0;
     static final int MAX_PREDICATE_COUNT = 0xFF;
     static final int MAX_TERM_BYTES = 0xFFFF;
@@ -53,19 +55,7 @@ final class TripleBlock {
         int subject = TermDictionary.NONE;
         for (int position = 0; position < block.length; ) {
             int role = block[position] & 0xFF;
-            int omission = block[position + 1] & 0xFF;
-            int start = position + HEADER_BYTES;
-            position = start + (((block[position + 2] & 0xFF) << Byte.SIZE) | (block[position + 3] & 0xFF));
-            TermBuffer term = terms.beginTerm();
-            if (omission < XSD_OMISSION) {
-                term.appendRange(urlBytes, urlStart, urlStart + omission);
-                term.appendRange(block, start, position);
-            } else {
-                int nameStart = position - (omission - XSD_OMISSION);
-                term.appendRange(block, start, nameStart);
-                term.appendBytes(XSD_NAMESPACE);
-                term.appendRange(block, nameStart, position);
-            }
+            position = readTerm(block, position, urlBytes, urlStart, terms.beginTerm());
             if (role == SUBJECT) {
                 subject = terms.endTerm();
             } else {
@@ -74,6 +64,46 @@ final class TripleBlock {
                 triples.add(terms.endTerm());
             }
         }
+    }
+
+    /**
+     * Returns the objects, in {@link TermEncoding} as text, of the triples whose subject is {@code url} with {@code fragment}, and
+     * whose predicate's number is a bit of {@code predicateMask}.
+     */
+    public static List<String> findObjects(byte[] block, String url, String fragment, long predicateMask) {
+        byte[] urlBytes = url.getBytes(UTF_8);
+        byte[] subject = (url + fragment).getBytes(UTF_8);
+        TermBuffer term = new TermBuffer();
+        List<String> objects = new ArrayList<>();
+        boolean isInSubject = false;
+        for (int position = 0; position < block.length; ) {
+            int role = block[position] & 0xFF;
+            term.truncateTo(0);
+            position = readTerm(block, position, urlBytes, 0, term);
+            if (role == SUBJECT) {
+                isInSubject = Arrays.equals(term.getArray(), 0, term.getSize(), subject, 0, subject.length);
+            } else if (isInSubject && role < Long.SIZE && (predicateMask >>> role & 1) != 0) {
+                objects.add(new String(term.getArray(), 0, term.getSize(), UTF_8));
+            }
+        }
+        return objects;
+    }
+
+    /** Appends the term at {@code position} to {@code term}, and returns the position after it. */
+    private static int readTerm(byte[] block, int position, byte[] urlBytes, int urlStart, TermBuffer term) {
+        int omission = block[position + 1] & 0xFF;
+        int start = position + HEADER_BYTES;
+        int end = start + (((block[position + 2] & 0xFF) << Byte.SIZE) | (block[position + 3] & 0xFF));
+        if (omission < XSD_OMISSION) {
+            term.appendRange(urlBytes, urlStart, urlStart + omission);
+            term.appendRange(block, start, end);
+        } else {
+            int nameStart = end - (omission - XSD_OMISSION);
+            term.appendRange(block, start, nameStart);
+            term.appendBytes(XSD_NAMESPACE);
+            term.appendRange(block, nameStart, end);
+        }
+        return end;
     }
 
     private static void appendHeader(int role, int omission, int length, TermBuffer block) {

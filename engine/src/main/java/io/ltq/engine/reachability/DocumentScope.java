@@ -39,6 +39,10 @@ public final class DocumentScope {
         return ByteSearch.findEither(bytes, offset + HTTP.length, offset + length, '#', '#') - offset;
     }
 
+    public boolean isUnrestricted() {
+        return prefixes.length == 1 && prefixes[0].length == 0;
+    }
+
     public boolean containsUrl(byte[] bytes, int offset, int length) {
         for (byte[] prefix : prefixes) {
             if (prefix.length <= length

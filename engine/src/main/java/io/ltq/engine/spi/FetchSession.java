@@ -11,6 +11,9 @@ public interface FetchSession extends AutoCloseable {
      */
     void requestDocument(int requestId, String url, FetchPriority priority);
 
+    /** Describes the links of the next document to be requested, so that a fetcher may start on them early. */
+    default void hintLinks(LinkHint hint) {}
+
     /**
      * Returns the nanoseconds for which a query that has reached {@code knownUrlCount} URLs must wait before it calls
      * this method again, or 0 if it may run a slice now. The wait counts as a fault delay.

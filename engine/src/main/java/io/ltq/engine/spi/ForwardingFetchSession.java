@@ -16,6 +16,11 @@ public abstract class ForwardingFetchSession implements FetchSession {
     }
 
     @Override
+    public void hintLinks(LinkHint hint) {
+        delegate.hintLinks(hint);
+    }
+
+    @Override
     public long reserveSlice(int knownUrlCount) {
         return delegate.reserveSlice(knownUrlCount);
     }

@@ -39,6 +39,15 @@ final class RequestPrioritizer {
         return isNearSeed(document) ? FetchPriority.NEAR_SEED : FetchPriority.NORMAL;
     }
 
+    /** Returns the priority for the links of {@code document}, which is near a seed, before they are known. */
+    static FetchPriority chooseLinkPriority(Document document) {
+        Document supplier = document.getSupplier();
+        if (supplier == null) {
+            return FetchPriority.URGENT;
+        }
+        return supplier.getSupplier() == null ? FetchPriority.NEAR_SEED : FetchPriority.NORMAL;
+    }
+
     private boolean isBackground(Document document) {
         Document supplier = document.getSupplier();
         if (supplier == null) {

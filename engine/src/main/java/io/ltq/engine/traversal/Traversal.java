@@ -6,6 +6,7 @@ import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.demand.DemandRule;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.traversal.demand.DemandExtractor;
 import io.ltq.engine.traversal.frontier.Frontier;
 import io.ltq.engine.traversal.graph.Derivations;
@@ -13,6 +14,7 @@ import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import io.ltq.engine.traversal.graph.LinkExtractor;
+import io.ltq.engine.traversal.graph.OutgoingLinks;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import io.ltq.engine.traversal.graph.RequiredDocuments;
 import io.ltq.engine.traversal.graph.TripleQueue;
@@ -44,6 +46,7 @@ public final class Traversal {
     private static final int REQUESTS_PER_BATCH = 1024;
     private static final int BACKGROUND_REQUESTS_PER_BATCH = 512;
 
+    private final int maxHintingDocumentCount;
     private final Evaluator evaluator;
     private final Frontier frontier;
     private final DocumentTable documents;
@@ -81,6 +84,8 @@ public final class Traversal {
             List<PinnedDocument> pinnedDocuments,
             Runnable wakeUpAction) {
         this.evaluator = evaluator;
+        maxHintingDocumentCount =
+                plan.rule().scope().isUnrestricted() ? plan.maxDocuments() / (1 + LinkHint.MAX_LINK_COUNT) : 0;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
         frontier = plan.createFrontier();
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
@@ -281,7 +286,16 @@ public final class Traversal {
     }
 
     private void requestDocument(Document document, FetchPriority priority) {
+        OutgoingLinks links = priority.isNearSeed() && mayHintLinks() ? extractor.findCertainLinks(document) : null;
+        if (links != null) {
+            loader.hintLinks(document.getUrlTerm(), links, RequestPrioritizer.chooseLinkPriority(document));
+        }
         loader.requestDocument(document.getIndex(), document.getUrlTerm(), priority);
+    }
+
+    /** Returns whether every link that the rule follows now will be requested, and may be requested at once. */
+    private boolean mayHintLinks() {
+        return documents.getSize() < maxHintingDocumentCount && required.isSettled();
     }
 
     private boolean isProcessingDocument() {

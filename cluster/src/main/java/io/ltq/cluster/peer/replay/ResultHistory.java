@@ -8,6 +8,7 @@ import io.ltq.engine.spi.FetchResult.Fetched;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +29,16 @@ public final class ResultHistory {
         frames = new FrameHistory(ByteBufAllocator.DEFAULT, context.time().getNanos());
     }
 
-    /** Records the request whose payload starts at the reader index of {@code input}. */
-    public void recordRequest(ByteBuf input) {
+    /** Records the frame of requests whose payload starts at the reader index of {@code input}. */
+    public void recordRequests(ByteBuf input) {
         frames.addFrame(input, input.readerIndex() - Frames.HEADER_BYTES);
     }
 
-    /** Records the results among the frames of {@code batch}. */
+    /** Records the results and followed links among the frames of {@code batch}. */
     public void recordResults(ByteBuf batch) {
         Frames.forEachFrame(batch, (buffer, startIndex) -> {
-            if (Frames.getType(buffer, startIndex) == Frames.RESULT) {
+            byte type = Frames.getType(buffer, startIndex);
+            if (type == Frames.RESULT || type == Frames.FOLLOWED_LINKS) {
                 frames.addFrame(buffer, startIndex);
             }
         });
@@ -49,21 +51,26 @@ public final class ResultHistory {
     /**
      * Adds each request and result to its session, if that is among {@code sessionsById}.
      *
+     * @param requestDecoder reads one request and adds it to the session
      * @param decoder reads the results in order, each with the context of its session, or null if that is not retained
      */
     public void restoreSessions(
-            Map<Long, RetainedSession> sessionsById, BiFunction<ByteBuf, @Nullable FetchContext, FetchResult> decoder) {
+            Map<Long, RetainedSession> sessionsById,
+            BiConsumer<ByteBuf, RetainedSession> requestDecoder,
+            BiFunction<ByteBuf, @Nullable FetchContext, FetchResult> decoder) {
         frames.forEachFrame((buffer, startIndex) -> {
             buffer.readerIndex(startIndex + Frames.HEADER_BYTES);
             RetainedSession session = sessionsById.get(buffer.readLong());
-            int requestNumber = buffer.readInt();
             if (Frames.getType(buffer, startIndex) == Frames.RESULT) {
+                int requestNumber = buffer.readInt();
                 FetchResult result = decoder.apply(buffer, session == null ? null : session.getContext());
                 if (session != null && !lacksContentType(result)) {
                     session.addResult(requestNumber, result);
                 }
-            } else if (session != null) {
-                session.addRequest(requestNumber, Frames.readString(buffer));
+            } else {
+                while (session != null && buffer.readerIndex() < Frames.getEndIndex(buffer, startIndex)) {
+                    requestDecoder.accept(buffer, session);
+                }
             }
         });
     }

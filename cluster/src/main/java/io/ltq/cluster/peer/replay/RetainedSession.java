@@ -43,7 +43,7 @@ public final class RetainedSession implements AutoCloseable {
                 && Objects.equals(other.predicates(), context.predicates());
     }
 
-    synchronized void addRequest(int requestNumber, String url) {
+    public synchronized void addRequest(int requestNumber, String url) {
         openUrlsByNumber.put(requestNumber, url);
         byteCount += REQUEST_OVERHEAD_BYTES + url.length();
     }

@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.function.ObjIntConsumer;
 
 /**
- * The peer protocol's frames: a 32-bit length, a type byte and a payload. A reader skips unknown types and trailing
- * fields, so a release can add either without changing {@link #PROTOCOL_VERSION}.
+ * The peer protocol's frames: a 32-bit length, a type byte and a payload. Nodes with different {@link
+ * #PROTOCOL_VERSION}s do not connect.
  */
 public final class Frames {
     static final int PROTOCOL_VERSION = 2;
@@ -33,8 +33,11 @@ public final class Frames {
     /** To the owner: session id, context, query hash. */
     public static final byte OPEN_SESSION = 2;
 
-    /** To the owner: session id, request number, URL. */
-    public static final byte REQUEST = 3;
+    /** To the owner: session id, then any number of request numbers, each with its URL and, if hinted, its link hint. */
+    public static final byte REQUESTS = 3;
+
+    /** To the executor, before the result that has the links: session id, then request numbers with URLs. */
+    public static final byte FOLLOWED_LINKS = 12;
 
     /** To the owner: session id. */
     public static final byte CLOSE_SESSION = 4;
@@ -96,6 +99,11 @@ public final class Frames {
         return startIndex + Integer.BYTES + buffer.getInt(startIndex);
     }
 
+    /** Returns the end index of the frame whose payload starts at the reader index of {@code input}. */
+    public static int getPayloadEnd(ByteBuf input) {
+        return getEndIndex(input, input.readerIndex() - HEADER_BYTES);
+    }
+
     /** Passes {@code frames} and the start index of each of its readable frames to {@code consumer}. */
     public static void forEachFrame(ByteBuf frames, ObjIntConsumer<ByteBuf> consumer) {
         for (int index = frames.readerIndex(); index < frames.writerIndex(); index = getEndIndex(frames, index)) {
@@ -116,12 +124,16 @@ public final class Frames {
         output.writeInt(bytes.length).writeBytes(bytes);
     }
 
-    public static byte[] readBytes(ByteBuf input) {
+    private static int readLength(ByteBuf input) {
         int length = input.readInt();
         if (length < 0 || length > input.readableBytes()) {
             throw new CodecException("a field of " + length + " bytes exceeds its frame");
         }
-        byte[] bytes = new byte[length];
+        return length;
+    }
+
+    public static byte[] readBytes(ByteBuf input) {
+        byte[] bytes = new byte[readLength(input)];
         input.readBytes(bytes);
         return bytes;
     }
@@ -131,7 +143,7 @@ public final class Frames {
     }
 
     public static String readString(ByteBuf input) {
-        return new String(readBytes(input), UTF_8);
+        return input.readString(readLength(input), UTF_8);
     }
 
     /** Writes a field that is too rare to need a binary form. Errors omit their cause, which may quote a credential. */

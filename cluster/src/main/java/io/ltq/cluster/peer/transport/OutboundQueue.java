@@ -9,11 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
  * Collects messages from any thread and writes them in batches on the channel's event loop. The sending thread encodes
  * its message, whose body is still in that core's cache, so the event loop receives only contiguous bytes.
+ *
+ * <p>A message on a quiet connection is written at once. Each write starts a timer for the next {@link FlushInterval}, for
+ * which later messages wait, so a busy connection is flushed once per interval and no sender wakes its event loop.
  *
  * <p>Invariant: encoding stops at {@link #MAX_BUFFER_COUNT} unwritten buffers, so a slow peer occupies a bounded amount
  * of buffer memory. Further messages wait as objects, which only refer to bodies that exist anyway.
@@ -29,53 +33,68 @@ final class OutboundQueue {
 
     private final Channel channel;
     private final TransportContext context;
-    private final FlushInterval flushInterval;
     private final Consumer<ByteBuf> batchListener;
 
-    // Guarded by this.
-    private final FlushTask immediateFlush = new FlushTask();
-    private final FlushTask delayedFlush = new FlushTask();
+    /** Not a monitor: once contended, a monitor costs a table lookup per entry under compact object headers. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    // Guarded by lock.
     private final List<ByteBuf> buffers = new ArrayList<>();
     private final Queue<OutboundMessage> backlog = new ArrayDeque<>();
     private ByteBuf lastBuffer = Unpooled.EMPTY_BUFFER;
-    private int encodedMessageCount;
+    private boolean hasImmediateFlush;
+    private boolean hasTimedFlush;
     private boolean closed;
 
-    OutboundQueue(
-            Channel channel, TransportContext context, FlushInterval flushInterval, Consumer<ByteBuf> batchListener) {
+    OutboundQueue(Channel channel, TransportContext context, Consumer<ByteBuf> batchListener) {
         this.channel = channel;
         this.context = context;
-        this.flushInterval = flushInterval;
         this.batchListener = batchListener;
     }
 
-    synchronized void addMessage(OutboundMessage message, boolean urgent) {
-        if (closed) {
-            message.onDiscarded();
-            return;
-        }
-        if (backlog.isEmpty() && tryReserveBuffer()) {
-            encodeMessage(message);
-        } else {
-            backlog.add(message);
-        }
-        if (urgent || !backlog.isEmpty()) {
-            requestFlush();
-        } else if (!delayedFlush.scheduled) {
-            delayedFlush.scheduleOnce(flushInterval.getDelayNanos(context.time().getNanos()));
+    void addMessage(OutboundMessage message, boolean urgent) {
+        lock.lock();
+        try {
+            if (closed) {
+                message.onDiscarded();
+                return;
+            }
+            if (backlog.isEmpty() && tryReserveBuffer()) {
+                encodeMessage(message);
+            } else {
+                backlog.add(message);
+            }
+            if (urgent || !hasTimedFlush || !backlog.isEmpty()) {
+                requestFlush();
+            }
+        } finally {
+            lock.unlock();
         }
     }
 
-    synchronized void requestFlush() {
-        immediateFlush.scheduleOnce(0);
+    void requestFlush() {
+        lock.lock();
+        try {
+            if (!hasImmediateFlush) {
+                hasImmediateFlush = true;
+                channel.eventLoop().execute(() -> flushMessages(false));
+            }
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Drops what has not been written, and all later messages. */
-    synchronized void close() {
-        closed = true;
-        takeBuffers().forEach(ByteBuf::release);
-        backlog.forEach(OutboundMessage::onDiscarded);
-        backlog.clear();
+    void close() {
+        lock.lock();
+        try {
+            closed = true;
+            takeBuffers().forEach(ByteBuf::release);
+            backlog.forEach(OutboundMessage::onDiscarded);
+            backlog.clear();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private boolean tryReserveBuffer() {
@@ -97,7 +116,6 @@ final class OutboundQueue {
     private void encodeMessage(OutboundMessage message) {
         try {
             message.writeFrames(lastBuffer);
-            encodedMessageCount++;
         } catch (RuntimeException | OutOfMemoryError e) {
             failConnection(e);
         }
@@ -109,29 +127,50 @@ final class OutboundQueue {
         channel.eventLoop().execute(() -> channel.pipeline().fireExceptionCaught(cause));
     }
 
-    private List<ByteBuf> takeBuffers() {
-        List<ByteBuf> batch = List.copyOf(buffers);
-        buffers.clear();
-        lastBuffer = Unpooled.EMPTY_BUFFER;
-        flushInterval.recordMessages(encodedMessageCount);
-        encodedMessageCount = 0;
-        return batch;
+    private void flushMessages(boolean isTimed) {
+        List<ByteBuf> batch;
+        lock.lock();
+        try {
+            if (isTimed) {
+                hasTimedFlush = false;
+            } else {
+                hasImmediateFlush = false;
+            }
+            batch = takeBatch();
+        } finally {
+            lock.unlock();
+        }
+        if (!batch.isEmpty()) {
+            writeBatch(batch);
+        }
     }
 
     /** Returns nothing while the channel is unwritable; the connection requests a flush when that changes. */
-    private synchronized List<ByteBuf> takeBatch(FlushTask task) {
-        task.scheduled = false;
-        if (closed || !channel.isWritable()) {
+    private List<ByteBuf> takeBatch() {
+        if (closed || !channel.isWritable() || (buffers.isEmpty() && backlog.isEmpty())) {
             return List.of();
         }
+        long nowNanos = context.time().getNanos();
         if (lastBuffer.isWritable(TIMESTAMP_FRAME_BYTES)) {
-            Frames.writeFrame(lastBuffer, Frames.TIMESTAMP, context.time().getNanos());
+            Frames.writeFrame(lastBuffer, Frames.TIMESTAMP, nowNanos);
         }
         List<ByteBuf> batch = takeBuffers();
         while (!backlog.isEmpty() && tryReserveBuffer()) {
             encodeMessage(backlog.remove());
             requestFlush();
         }
+        if (!hasTimedFlush) {
+            hasTimedFlush = true;
+            long delayNanos = FlushInterval.getDelayNanos(context.countPeers(), nowNanos);
+            channel.eventLoop().schedule(() -> flushMessages(true), delayNanos, TimeUnit.NANOSECONDS);
+        }
+        return batch;
+    }
+
+    private List<ByteBuf> takeBuffers() {
+        List<ByteBuf> batch = List.copyOf(buffers);
+        buffers.clear();
+        lastBuffer = Unpooled.EMPTY_BUFFER;
         return batch;
     }
 
@@ -143,29 +182,5 @@ final class OutboundQueue {
         }
         channel.flush();
         context.counters().addCount(PeerCounter.FLUSHES, 1);
-    }
-
-    private final class FlushTask implements Runnable {
-        private boolean scheduled;
-
-        void scheduleOnce(long delayNanos) {
-            if (scheduled) {
-                return;
-            }
-            scheduled = true;
-            if (delayNanos == 0) {
-                channel.eventLoop().execute(this);
-            } else {
-                channel.eventLoop().schedule(this, delayNanos, TimeUnit.NANOSECONDS);
-            }
-        }
-
-        @Override
-        public void run() {
-            List<ByteBuf> batch = takeBatch(this);
-            if (!batch.isEmpty()) {
-                writeBatch(batch);
-            }
-        }
     }
 }

@@ -50,19 +50,21 @@ public final class PeerConnection extends ByteToMessageDecoder {
     private volatile byte @Nullable [] loadReport;
 
     PeerConnection(
-            Channel channel,
-            TransportContext context,
-            FlushInterval flushInterval,
-            BiFunction<Member, PeerConnection, PeerHandler> handlerFactory) {
+            Channel channel, TransportContext context, BiFunction<Member, PeerConnection, PeerHandler> handlerFactory) {
         this.channel = channel;
         this.context = context;
-        this.outbound = new OutboundQueue(channel, context, flushInterval, this::onBatchSent);
+        this.outbound = new OutboundQueue(channel, context, this::onBatchSent);
         this.handlerFactory = handlerFactory;
     }
 
     /** Queues {@code message} behind the earlier ones. An {@code urgent} one does not wait for the flush interval. */
     public void sendMessage(OutboundMessage message, boolean urgent) {
         outbound.addMessage(message, urgent);
+    }
+
+    /** Runs {@code task} on the event loop of this connection. */
+    public void runTask(Runnable task) {
+        channel.eventLoop().execute(task);
     }
 
     /** Returns the duration of the peer's stall or of a slow round trip, or 0 if there is neither. */

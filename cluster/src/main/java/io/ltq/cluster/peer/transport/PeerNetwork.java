@@ -36,7 +36,6 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
     private final Membership membership;
     private final Function<PeerConnection, H> handlerFactory;
     private final PeerSockets sockets;
-    private final FlushInterval flushInterval;
     private final EventLoop controlLoop;
     private final Map<Member, Peer<H>> peers = new ConcurrentHashMap<>();
     private final Set<Member> dialedMembers = new HashSet<>();
@@ -57,7 +56,6 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
         this.membership = context.membership();
         this.handlerFactory = handlerFactory;
         this.sockets = new PeerSockets(config, eventLoops);
-        this.flushInterval = new FlushInterval(config.maxFlushInterval());
         this.controlLoop = eventLoops.next();
     }
 
@@ -105,7 +103,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
     }
 
     private PeerConnection createConnection(Channel channel, @Nullable Member expectedMember) {
-        return new PeerConnection(channel, context, flushInterval, (member, connection) -> {
+        return new PeerConnection(channel, context, (member, connection) -> {
             Peer<H> peer = new Peer<>(connection, handlerFactory.apply(connection));
             if (expectedMember == null || expectedMember.equals(member)) {
                 addPeer(member, peer, channel);
@@ -139,12 +137,10 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
     }
 
     private void scheduleTick() {
-        long startNanos = context.time().getNanos();
         controlLoop.schedule(
                 () -> {
                     if (!closed) {
                         scheduleTick();
-                        flushInterval.updateRate(peers.size(), context.time().getNanos() - startNanos);
                         reconcileConnections();
                     }
                 },

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,12 +89,13 @@ class PeerConnectionTest {
         Endpoint(String nodeId, Duration clockOffset) {
             nowMs = clockOffset.toMillis();
             Member self = new Member(nodeId, 1, "127.0.0.1", 1, 0, "unused");
-            Membership membership = Reflection.newProxy(Membership.class, (proxy, method, arguments) -> self);
+            Membership membership = Reflection.newProxy(
+                    Membership.class,
+                    (proxy, method, arguments) -> method.getName().equals("getMembers") ? List.of(self) : self);
             PeerHandler handler = Reflection.newProxy(PeerHandler.class, (proxy, method, arguments) -> null);
             TransportContext context =
                     new TransportContext(membership, () -> new byte[0], new PeerCounters(), Runnable::run, this);
-            connection =
-                    new PeerConnection(channel, context, new FlushInterval(Duration.ZERO), (member, unused) -> handler);
+            connection = new PeerConnection(channel, context, (member, unused) -> handler);
             channel.freezeTime();
             channel.pipeline().addLast(connection).fireChannelActive();
         }

@@ -6,6 +6,7 @@ import io.ltq.engine.reachability.LinkRule;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.PatternRule;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a rule to the documents read, and adds the documents that it reaches to the {@link DocumentTable}. Whenever
@@ -30,6 +31,11 @@ public interface LinkExtractor {
 
     /** Queues the work that follows from the outcome of {@code document}. */
     void onDocumentSettled(Document document);
+
+    /** Returns links of the unread {@code document} that the rule is certain to follow, or null if it knows of none. */
+    default @Nullable OutgoingLinks findCertainLinks(Document document) {
+        return null;
+    }
 
     boolean hasWork();
 

@@ -5,6 +5,8 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.PathAutomaton;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -109,6 +111,24 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     @Override
+    public @Nullable OutgoingLinks findCertainLinks(Document document) {
+        Visit visit = document.firstWaitingVisit;
+        if (visit == null || visit.state == PROFILE_STATE || !isOwnDocument(visit, document)) {
+            return null;
+        }
+        IntList predicates = new IntArrayList();
+        for (PathAutomaton.Transition transition : automaton.getTransitions(visit.state)) {
+            BitSet symbols = transition.symbols();
+            for (int symbol = symbols.nextSetBit(0); symbol >= 0; symbol = symbols.nextSetBit(symbol + 1)) {
+                if (!PathAutomaton.isInverse(symbol) && edgeIndex.getPredicate(symbol) != NONE) {
+                    predicates.add(edgeIndex.getPredicate(symbol));
+                }
+            }
+        }
+        return predicates.isEmpty() ? null : new OutgoingLinks(visit.term, predicates);
+    }
+
+    @Override
     public boolean hasWork() {
         return !expansions.isEmpty();
     }
@@ -147,6 +167,11 @@ final class PathLinkExtractor implements LinkExtractor {
                 + visitBytes
                 + (long) EXPANSION_KEY_BYTES * expansionKeys.size()
                 + (long) EXPANSION_BYTES * expansions.size();
+    }
+
+    /** Returns false for a redirect's target and for an extended profile. */
+    private static boolean isOwnDocument(Visit visit, Document document) {
+        return visit.document == document && !visit.isInProfile;
     }
 
     private void addSelectors(int source, int state, Set<TripleSelector> selectors) {

@@ -1,7 +1,10 @@
 package io.ltq.engine.traversal.loading;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.PredicateFilter;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
@@ -9,7 +12,10 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.LinkHint;
+import io.ltq.engine.traversal.graph.OutgoingLinks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests one query's documents and turns the responses into outcomes and triples, in bounded tasks. Most arrive as
@@ -22,6 +28,7 @@ public final class DocumentLoader {
     private static final int MAX_BATCH_RESULTS = 32;
 
     private final TermDictionary dictionary;
+    private final @Nullable PredicateSet predicates;
     private final LoadListener listener;
     private final Requester requester;
     private final FetchSession session;
@@ -40,8 +47,9 @@ public final class DocumentLoader {
         this.listener = listener;
         dictionary = projection.getDictionary();
         PredicateFilter filter = projection.createFilter();
+        predicates = filter.getPredicates();
         parser = new BatchParser(new DocumentParser(dictionary, filter), listener);
-        requester = new Requester(resources, context.withPredicates(filter.getPredicates()), dictionary, wakeUpAction);
+        requester = new Requester(resources, context.withPredicates(predicates), dictionary, wakeUpAction);
         session = requester.getSession();
         bodyLoader = new BodyLoader(resources, projection, requester, parser, listener);
     }
@@ -65,6 +73,26 @@ public final class DocumentLoader {
     /** Returns whether background documents were requested or read since the last pause, and no response is left. */
     public boolean hasFinishedBackgroundBatch() {
         return hasBackgroundBatch && !requester.getBackgroundResults().hasResults();
+    }
+
+    /** Announces {@code links}, which get {@code priority}, of the document at {@code urlTerm}. Its request must follow. */
+    public void hintLinks(int urlTerm, OutgoingLinks links, FetchPriority priority) {
+        if (predicates == null) {
+            return;
+        }
+        long predicateMask = 0;
+        for (int predicate : links.predicates().toIntArray()) {
+            int number = predicates.findPredicate(
+                    dictionary.getArray(predicate), dictionary.getOffset(predicate), dictionary.getLength(predicate));
+            predicateMask |= number < Long.SIZE ? 1L << number : 0;
+        }
+        int urlLength = dictionary.getLength(urlTerm);
+        String fragment = new String(
+                dictionary.getArray(links.subject()),
+                dictionary.getOffset(links.subject()) + urlLength,
+                dictionary.getLength(links.subject()) - urlLength,
+                UTF_8);
+        session.hintLinks(new LinkHint(fragment, predicateMask, priority));
     }
 
     /** See {@link FetchSession#reserveSlice}. */
