@@ -53,11 +53,11 @@ tests:
             exp_annotations:
               summary: The cluster is close to the CPU utilization or queueing delay at which it refuses queries.
 
-  # A delay near the default target counts only at a utilization near the one from which that target applies.
+  # The same delay is harmless on machines with a high baseline.
   - interval: 1m
     input_series:
-      - {series: 'ltq_admission_utilization{instance="n0"}', values: 0.3x39 0.55x80}
-      - {series: 'ltq_admission_cluster_delay_seconds{instance="n0"}', values: 0.004x39 0.002x39 0.004x40}
+      - {series: 'ltq_admission_target_delay_seconds{instance="n0"}', values: 0.02x39 0.01x80}
+      - {series: 'ltq_admission_cluster_delay_seconds{instance="n0"}', values: 0.008x39 0.002x39 0.008x40}
     alert_rule_test:
       - {alertname: LtqCapacityLow, eval_time: 39m, exp_alerts: []}
       - {alertname: LtqCapacityLow, eval_time: 79m, exp_alerts: []}

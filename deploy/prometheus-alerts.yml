@@ -23,14 +23,11 @@ groups:
         annotations:
           summary: More than 1% of the queries end with an error. Search the logs for "Query failed".
 
-      # Admission holds the delay at 20 ms, and at target-delay (4 ms) from a utilization of 0.55 on. These thresholds are
-      # 70% of each delay, so change 0.0028 with target-delay.
       - alert: LtqCapacityLow
         expr: >
           avg(ltq_admission_utilization) > 0.75
-          or avg(avg_over_time(ltq_admission_cluster_delay_seconds[5m])) > 0.014
-          or (avg(avg_over_time(ltq_admission_cluster_delay_seconds[5m])) > 0.0028
-            and avg(avg_over_time(ltq_admission_utilization[5m])) > 0.5)
+          or avg(avg_over_time(ltq_admission_cluster_delay_seconds[5m]))
+            > 0.7 * avg(ltq_admission_target_delay_seconds)
         for: 30m
         labels: {severity: warning}
         annotations:

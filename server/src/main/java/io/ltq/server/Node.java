@@ -14,11 +14,8 @@ import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.Transports;
 import io.ltq.server.admission.AdmissionController;
-import io.ltq.server.admission.AdmissionTargets;
-import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
-import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.PodLookups;
 import io.ltq.server.directory.ClusterAccess;
@@ -39,6 +36,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -87,7 +85,7 @@ final class Node implements AutoCloseable {
         TimeSource time = TimeSource.SYSTEM;
         int coreCount = Runtime.getRuntime().availableProcessors();
         EventLoopGroup networkLoops = createEventLoops(coreCount - coreCount / 4, "ltq-network");
-        EventLoopGroup queryLoops = createEventLoops(EventLoops.countQueryLoops(coreCount), "ltq-query");
+        EventLoopGroup queryLoops = createEventLoops(coreCount - coreCount / 2, "ltq-query");
 
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
@@ -127,12 +125,15 @@ final class Node implements AutoCloseable {
         awaitConnection(curator);
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
         readiness = new Readiness(membership, logStore::isReady);
-        admission = resources.addResource(createAdmission(
-                new EventLoops(listLoops(queryLoops), listLoops(networkLoops)),
-                config.admission(),
-                engine,
-                fetcher,
-                podFetcher));
+        LoadSources loadSources = new LoadSources(
+                listLoops(queryLoops),
+                Map.of("network_loops", listLoops(networkLoops), "parsers", List.of(parsers)),
+                fetcher::getPeerLoads,
+                fetcher::getQueuedRequestCount,
+                podFetcher::hasWidespreadBacklog,
+                fetcher::countPoolDelayedQueries,
+                () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
+        admission = resources.addResource(new AdmissionController(loadSources, config.targetUtilization()));
         admission.addUtilizationListener(config.self(), membership::reportUtilizations);
 
         LocalQueries localQueries = new LocalQueries(
@@ -259,26 +260,8 @@ final class Node implements AutoCloseable {
                 readiness.isReady(),
                 engine.getStatistics().getRunningQueryCount(),
                 report.utilization(),
-                report.pressure(),
+                report.foreground().pressure(),
                 podFetcher.getHottestPods(OperatorEndpoints.HOTTEST_POD_COUNT));
-    }
-
-    private static AdmissionController createAdmission(
-            EventLoops eventLoops,
-            AdmissionTargets targets,
-            QueryEngine engine,
-            ClusterFetcher fetcher,
-            PodFetcher podFetcher) {
-
-        return new AdmissionController(
-                eventLoops,
-                targets,
-                new LoadSources(
-                        () -> (double) engine.getStatistics().getRetainedBytes()
-                                / EngineConfig.DEFAULT.maxTotalMemoryBytes(),
-                        fetcher::getPeerLoads,
-                        fetcher::getQueuedRequestCount,
-                        () -> new PoolLoad(podFetcher.hasWidespreadBacklog(), fetcher.countPoolDelayedQueries())));
     }
 
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */

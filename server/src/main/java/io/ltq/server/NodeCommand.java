@@ -156,7 +156,7 @@ public final class NodeCommand implements Callable<Integer> {
                 api,
                 options.toAuthConfig(self.url()),
                 log,
-                options.toAdmissionTargets(),
+                options.getTargetUtilization(),
                 options);
     }
 

@@ -2,7 +2,6 @@ package io.ltq.server;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
-import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.auth.AuthConfig;
 
 /**
@@ -17,5 +16,5 @@ record NodeConfig(
         ApiConfig api,
         AuthConfig auth,
         LogStoreConfig log,
-        AdmissionTargets admission,
+        double targetUtilization,
         NodeOptions options) {}

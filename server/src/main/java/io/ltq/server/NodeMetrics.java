@@ -8,6 +8,7 @@ import io.ltq.engine.execution.QueryEngine;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.Refusal;
 import io.ltq.server.directory.LocalQueries;
 import io.ltq.server.directory.Readiness;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -21,6 +22,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.internal.PlatformDependent;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -76,25 +78,33 @@ final class NodeMetrics implements AutoCloseable {
                 () -> admission.getLoadReport().utilization());
         addGauge(
                 "ltq.admission.pressure",
-                "From 1 on, new queries are refused",
-                () -> admission.getLoadReport().pressure());
+                "Used share of the node's burst; from 1 on, new queries are forwarded or refused",
+                () -> admission.getLoadReport().foreground().pressure());
         addGauge(
-                "ltq.admission.capacity",
-                "Documents per second and node that the cluster admits at most",
-                admission::getRateLimit);
-        addGauge(
-                "ltq.admission.delay.seconds",
-                "Queueing delay on this node, without short pauses",
-                () -> admission.getLoadReport().delaySeconds());
+                "ltq.admission.window.documents",
+                "Work that the cluster may have in flight per node",
+                () -> admission.getLoadReport().windowSize());
         addGauge(
                 "ltq.admission.cluster.delay.seconds",
-                "Mean queueing delay of all nodes, which admission holds below --target-delay",
-                admission::getClusterDelaySeconds);
+                "Mean of the nodes' longest standing delays, to which the window adapts",
+                () -> admission.getClusterReport().delaySeconds());
         addGauge(
-                "ltq.peer.delay.seconds",
-                "Mean queueing delay of batches from other nodes",
-                admission::getPathDelaySeconds);
-        addGauge("ltq.event.loop.lag.seconds", "Mean wait of a task for an event loop", admission::getLagSeconds);
+                "ltq.admission.target.delay.seconds",
+                "Cluster delay from which the window shrinks",
+                admission::getTargetDelaySeconds);
+        admission
+                .getQueueDelays()
+                .forEach((queue, delay) -> Gauge.builder("ltq.admission.delay.seconds", delay::getAsDouble)
+                        .description("Standing delay of a queue on this node")
+                        .tag("queue", queue)
+                        .register(registry));
+        for (Refusal refusal : Refusal.values()) {
+            FunctionCounter.builder(
+                            "ltq.admission.refusals", admission, source -> (double) source.getRefusalCount(refusal))
+                    .description("Queries that this node refused")
+                    .tag("reason", refusal.name().toLowerCase(Locale.ROOT))
+                    .register(registry);
+        }
     }
 
     void bindFetchers(PodFetcher podFetcher, ClusterFetcher clusterFetcher) {
@@ -119,10 +129,6 @@ final class NodeMetrics implements AutoCloseable {
                 "Documents requested from this owner and not yet returned",
                 podFetcher::getOpenDocumentCount);
         addGauge("ltq.fetch.open.connections", "Connections to pods", podFetcher::getConnectionCount);
-        addGauge(
-                "ltq.fetch.widespread.backlog",
-                "1 while requests wait for connections at most providers, which stops admission",
-                () -> podFetcher.hasWidespreadBacklog() ? 1 : 0);
         addGauge("ltq.fetch.cache.bytes", "Size of the response cache", podFetcher::getCacheBytes);
         addGauge("ltq.peer.open.connections", "Connections to other nodes", clusterFetcher::getConnectionCount);
         addGauge(

@@ -3,7 +3,6 @@ package io.ltq.server;
 import io.ltq.cluster.ClusterOptions;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.fetch.FetchOptions;
-import io.ltq.server.admission.AdmissionTargets;
 import io.ltq.server.auth.AuthConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,15 +93,8 @@ public final class NodeOptions {
     @Option(
             names = "--target-utilization",
             paramLabel = "SHARE",
-            description = "The share of the CPU that admitted queries may use on average (default: 0.9).")
-    double targetUtilization = AdmissionTargets.DEFAULT.utilization();
-
-    @Option(
-            names = "--target-delay",
-            paramLabel = "DURATION",
-            converter = DurationConverter.class,
-            description = "The mean queueing delay inside the cluster that admitted queries may cause (default: 4ms).")
-    Duration targetDelay = AdmissionTargets.DEFAULT.delay();
+            description = "The share of the CPU that admitted queries may use on average (default: 1).")
+    double targetUtilization = 1;
 
     /** Returns the arguments that give a node these options, in any working directory. */
     public List<String> toArguments() {
@@ -119,8 +111,11 @@ public final class NodeOptions {
         return arguments;
     }
 
-    AdmissionTargets toAdmissionTargets() {
-        return new AdmissionTargets(targetUtilization, targetDelay);
+    double getTargetUtilization() {
+        if (!(targetUtilization > 0 && targetUtilization <= 1)) {
+            throw new IllegalArgumentException("--target-utilization must be in (0, 1], got " + targetUtilization);
+        }
+        return targetUtilization;
     }
 
     AuthConfig toAuthConfig(String nodeUrl) {

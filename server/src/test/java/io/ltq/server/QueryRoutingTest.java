@@ -241,7 +241,10 @@ class QueryRoutingTest {
         cluster.membersWithoutMemory.add(executor.member());
         await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() != 201)
                 .assertProblem(ErrorCode.BUSY, "retry");
-        cluster.peerLoads.put(peer.member(), new PeerLoad(new LoadReport(0, 0, 0, 0, 0).encodeBytes(), 0));
+        cluster.peerLoads.put(
+                peer.member(),
+                new PeerLoad(
+                        new LoadReport(0, 0, 40_000, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
         String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
                 .getHeader("Location");
         assertThat(executor.client().get(path).getJson().path("node").asText())

@@ -10,10 +10,7 @@ import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.admission.AdmissionController;
-import io.ltq.server.admission.AdmissionTargets;
-import io.ltq.server.admission.EventLoops;
 import io.ltq.server.admission.LoadSources;
-import io.ltq.server.admission.PoolLoad;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.PodLookups;
@@ -77,13 +74,15 @@ final class TestCluster implements AutoCloseable {
         ScheduledExecutorService idleLoop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(idleLoop::shutdownNow);
         AdmissionController admission = resources.addResource(new AdmissionController(
-                new EventLoops(List.of(idleLoop), List.of()),
-                AdmissionTargets.DEFAULT,
                 new LoadSources(
-                        () -> membersWithoutMemory.contains(self) ? 1 : 0,
+                        List.of(idleLoop),
+                        Map.of(),
                         () -> peerLoads,
                         () -> 0,
-                        () -> new PoolLoad(false, 0))));
+                        () -> false,
+                        () -> 0,
+                        () -> membersWithoutMemory.contains(self) ? 1 : 0),
+                1));
         MeterRegistry registry = new SimpleMeterRegistry();
         ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock), readiness);
         LocalQueries localQueries = new LocalQueries(RETENTION, 0, clock);

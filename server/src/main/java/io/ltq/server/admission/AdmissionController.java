@@ -1,5 +1,7 @@
 package io.ltq.server.admission;
 
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
@@ -18,7 +20,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,8 @@ import org.slf4j.LoggerFactory;
 /** Feeds the {@link AdmissionPolicy} with the load of this node, its queries and its peers. Thread-safe. */
 public final class AdmissionController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
-    private static final long PROBE_INTERVAL_MILLIS = 10;
+    private static final long PROBE_INTERVAL_MILLIS = 45;
     private static final long SAMPLE_INTERVAL_MILLIS = 100;
-    private static final double GAUGE_AVERAGING_SECONDS = 2;
 
     /** A query that left only this share of its documents unfinished still shows the size of its template. */
     private static final double MAX_STRAGGLER_SHARE = 0.1;
@@ -67,8 +70,7 @@ public final class AdmissionController implements AutoCloseable {
     private record Peer(Member member, LoadReport report) {}
 
     private final AdmissionPolicy policy;
-    private final PeerSelector peerSelector;
-    private final EventLoopBalancer eventLoops;
+    private final QueueMonitor queues;
     private final CpuMonitor cpu;
     private final WorkThrottle throttle;
     private final OverloadClock overloadClock = new OverloadClock();
@@ -76,36 +78,37 @@ public final class AdmissionController implements AutoCloseable {
     private final Map<Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
-    private final MovingAverage meanLagSeconds = new MovingAverage(GAUGE_AVERAGING_SECONDS, 0);
-    private final MovingAverage meanPathDelaySeconds = new MovingAverage(GAUGE_AVERAGING_SECONDS, 0);
+    private final AtomicLongArray refusalCounts = new AtomicLongArray(Refusal.values().length);
     private volatile List<Peer> readyPeers = List.of();
     private long lastSampleNanos = System.nanoTime();
 
-    /** Starts sampling. */
-    public AdmissionController(EventLoops eventLoops, AdmissionTargets targets, LoadSources sources) {
-        this.eventLoops = new EventLoopBalancer(eventLoops, System::nanoTime);
+    /** Starts sampling. {@code maxUtilization} is the share of the CPU that queries may use on average. */
+    public AdmissionController(LoadSources sources, double maxUtilization) {
         this.sources = sources;
         int coreCount = Runtime.getRuntime().availableProcessors();
-        policy = new AdmissionPolicy(coreCount, targets);
-        peerSelector = new PeerSelector(targets);
+        policy = new AdmissionPolicy(coreCount, sources.queryLoops().size(), maxUtilization);
+        queues = new QueueMonitor(sources, policy::getWindowRate, System::nanoTime);
         throttle = new WorkThrottle(policy.getSpareRate(), System.nanoTime());
         cpu = new CpuMonitor(coreCount);
-        sampler.scheduleWithFixedDelay(this.eventLoops::probeNextLoop, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        sampler.scheduleWithFixedDelay(queues::submitProbes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
                 this::runSampler, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /**
-     * Returns whether a new query is refused whoever sends it and whatever it costs, because neither this node nor, if
-     * {@code mayForward}, a peer has room.
+     * Throws {@code busy} if a new query is refused whoever sends it and whatever it costs, because neither this node nor,
+     * if {@code mayForward}, a peer has room.
      */
-    public boolean isFull(boolean mayForward) {
-        return !policy.hasRoom(Priority.NORMAL) && (!mayForward || policy.isClusterSaturated(Priority.NORMAL));
+    public void requireCapacity(boolean mayForward) {
+        Refusal refusal = policy.findGeneralRefusal(mayForward);
+        if (refusal != null) {
+            throw refuseQuery(refusal);
+        }
     }
 
     /** Returns a peer that should run {@code submission} instead of this node, or null. */
     public @Nullable Member findLessLoadedPeer(Submission submission) {
-        Peer peer = peerSelector.selectPeer(policy, submission, readyPeers, Peer::report, ThreadLocalRandom.current());
+        Peer peer = policy.selectPeer(submission, readyPeers, Peer::report, ThreadLocalRandom.current());
         return peer == null ? null : peer.member();
     }
 
@@ -126,10 +129,16 @@ public final class AdmissionController implements AutoCloseable {
         return policy.isAwaitingEstimate(submission);
     }
 
-    /** Returns a permit, or null if this node has no room. */
-    public @Nullable Permit tryAdmitQuery(Submission submission) {
-        Ticket ticket = policy.tryAdmitQuery(submission);
-        return ticket == null ? null : new Permit(ticket);
+    /** Returns a permit, or throws {@code busy}. */
+    public Permit admitQuery(Submission submission) {
+        synchronized (policy) {
+            Refusal refusal =
+                    policy.isAwaitingEstimate(submission) ? Refusal.NO_SPARE_CAPACITY : policy.findRefusal(submission);
+            if (refusal != null) {
+                throw refuseQuery(refusal);
+            }
+            return new Permit(policy.admitQuery(submission));
+        }
     }
 
     /** Returns false while further takeovers must wait, here or at another node, for earlier queries to progress. */
@@ -139,12 +148,12 @@ public final class AdmissionController implements AutoCloseable {
 
     /** Returns a permit whatever the load, for a query that the cluster has already accepted. */
     public Permit admitResumedQuery(String user, QueryRequest request) {
-        return new Permit(policy.admitResumedQuery(Submission.of(user, request)));
+        return new Permit(policy.admitQuery(Submission.of(user, request)));
     }
 
     /** Returns the event loop on which the next query should run. */
     public ScheduledExecutorService selectEventLoop() {
-        return eventLoops.selectEventLoop();
+        return queues.selectEventLoop();
     }
 
     /** Passes the CPU utilizations of this node and its ready peers to {@code listener} once per second. */
@@ -171,26 +180,33 @@ public final class AdmissionController implements AutoCloseable {
         return policy.createReport();
     }
 
-    public double getLagSeconds() {
-        return meanLagSeconds.getMean();
+    /** Returns the mean of the latest reports of all ready nodes. */
+    public LoadReport getClusterReport() {
+        return policy.getClusterReport();
     }
 
-    public double getPathDelaySeconds() {
-        return meanPathDelaySeconds.getMean();
+    /** Returns the standing delay, in seconds, by the name of each queue. */
+    public Map<String, DoubleSupplier> getQueueDelays() {
+        return queues.getDelays();
     }
 
-    public double getClusterDelaySeconds() {
-        return policy.getClusterDelaySeconds();
+    /** Returns the cluster's mean delay from which the window shrinks. */
+    public double getTargetDelaySeconds() {
+        return policy.getTargetDelaySeconds();
     }
 
-    /** Returns the cluster's limit in documents per second, divided by the number of nodes. */
-    public double getRateLimit() {
-        return policy.getRateLimit();
+    public long getRefusalCount(Refusal refusal) {
+        return refusalCounts.get(refusal.ordinal());
     }
 
     @Override
     public void close() {
         sampler.shutdownNow();
+    }
+
+    private LtqException refuseQuery(Refusal refusal) {
+        refusalCounts.incrementAndGet(refusal.ordinal());
+        return new LtqException(ErrorCode.BUSY, refusal.getDetail() + "; retry later");
     }
 
     private void runSampler() {
@@ -199,10 +215,9 @@ public final class AdmissionController implements AutoCloseable {
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
             sampleQueries();
-            policy.recordPoolLoad(sources.poolLoad().get());
             sampleLoad(intervalSeconds);
         } catch (RuntimeException exception) {
-            // An exception would cancel the periodic task, after which the backlog would never drain.
+            // An exception would cancel the periodic task, after which the window would never change.
             LOG.error("Sampling the load failed", exception);
         }
     }
@@ -218,28 +233,18 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private void sampleLoad(double intervalSeconds) {
-        Map<Member, PeerLoad> loads = sources.peerLoads().get();
-        readyPeers = listReadyPeers(loads);
-        double lagSeconds = eventLoops.sampleLagSeconds(intervalSeconds);
-        double pathDelaySeconds = loads.values().stream()
-                        .mapToLong(PeerLoad::queueingDelayNanos)
-                        .average()
-                        .orElse(0)
-                / 1e9;
-        meanLagSeconds.addSample(lagSeconds, intervalSeconds);
-        meanPathDelaySeconds.addSample(pathDelaySeconds, intervalSeconds);
-        // By Little's law, this is the mean wait per document at the rate limit.
-        double windowDelaySeconds = (double) sources.queuedRequestCount().getAsLong() / policy.getRateLimit();
-        // The path delay includes the wait for the reading event loop, so the two are not added.
+        readyPeers = listReadyPeers(sources.peerLoads().get());
         LoadSample sample = new LoadSample(
                 intervalSeconds,
                 cpu.sampleUtilization(intervalSeconds),
-                Math.max(lagSeconds, pathDelaySeconds) + windowDelaySeconds,
-                sources.memoryUtilization().getAsDouble());
+                queues.sampleQueues(intervalSeconds),
+                sources.memoryUtilization().getAsDouble(),
+                sources.poolDelayedQueryCount().getAsInt());
         policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
         throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(
-                intervalSeconds, Math.max(getLoadReport().delaySeconds(), getClusterDelaySeconds()));
+                intervalSeconds,
+                Math.max(sample.delaySeconds(), getClusterReport().delaySeconds()));
     }
 
     private static List<Peer> listReadyPeers(Map<Member, PeerLoad> loads) {

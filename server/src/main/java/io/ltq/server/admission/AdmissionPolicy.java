@@ -2,72 +2,148 @@ package io.ltq.server.admission;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.ltq.server.admission.LoadReport.Load;
 import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether to accept a query, from samples alone: it has no clock, thread or I/O. Thread-safe.
+ * Decides whether and where to accept a query, from samples alone: it has no clock, thread or I/O. Thread-safe.
  *
- * <p>An accepted query costs nothing at first and thousands of documents a second later, so measured load cannot stop
- * a burst. Admission therefore charges the expected work of the query's template to the {@link WorkBacklog}, and
- * corrects the charge later. The backlog drains at the limit of the {@link RateController}, and a query is refused
- * while it fills the bucket. The constants come from the simulations in journal/admission.md.
+ * <p>A running query has the work in flight that it is still expected to cause. The part of the {@link WorkWindow} that
+ * the cluster's work leaves unused refills each node's token bucket, and a new query takes its expected work from that
+ * bucket. A slower cluster keeps work in flight for longer, so the accepted rate follows the capacity with no estimate
+ * of it.
+ *
+ * <p>A <em>background</em> query competes with all work, and a foreground query only with foreground work. Queries that
+ * could displace many others are background: the very large ones, those of a user who has much running, and those of a
+ * new template.
  */
 final class AdmissionPolicy {
-    /** The bucket of a single node, in seconds of its rate limit. Nodes pool their buckets, so each needs less. */
-    private static final double SINGLE_NODE_BUCKET_SECONDS = 3;
+    /** About how long a document of a homepage stays in flight, which converts between the window and a rate. */
+    static final double FLIGHT_SECONDS = 1.5;
 
-    private static final double MIN_BUCKET_SECONDS = 0.9;
+    /** The time in which a bucket receives the unused window. It exceeds the age of reports, so the rate is stable. */
+    static final double REFILL_SECONDS = 0.5;
 
-    /** Keeps the low rate limit of a cold JVM from refusing a few simultaneous queries. */
-    private static final double MIN_BUCKET_DOCUMENTS_PER_SECOND = 30_000;
+    /** The standing delay at which a node refuses whatever its bucket holds. */
+    static final double MAX_DELAY_SECONDS = 0.3;
 
-    /** The buckets act as one, so their mean fills this far only if the whole cluster exceeds its limit. */
-    private static final double SATURATED_PRESSURE = 0.6;
+    /** The bucket of a single node, in windows. The arrivals at many nodes vary less in sum, so each needs less. */
+    private static final double SINGLE_NODE_BURST = 1.6;
 
-    /** Accepted queries of any size must end, also while others use the whole rate limit. */
-    private static final double MIN_SPARE_SHARE = 0.1;
-
-    /** Throttled queries fill the rate limit up to this share. At the full limit, the others have no latency margin. */
-    private static final double MAX_FILLED_SHARE = 0.8;
-
-    /** The remaining work of very large queries, in seconds of the rate limit, from which further ones are refused. */
-    private static final double MAX_THROTTLED_SECONDS = 10;
-
-    private static final double AVERAGING_SECONDS = 0.5;
-    private static final double MAX_DELAY_SECONDS = 0.3;
+    private static final double MIN_BURST = 0.4;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
-    private static final double MAX_LOW_PRIORITY_MEMORY_UTILIZATION = 0.5;
+    private static final double MAX_BACKGROUND_MEMORY_UTILIZATION = 0.5;
+
+    /** A failover makes fewer queries than this overdue, and only for seconds. */
+    private static final double MAX_OVERDUE_SHARE = 0.25;
+
+    /** A forwarded stream costs CPU and depends on two nodes, so a peer's pressure must be lower by this much. */
+    private static final double FORWARDING_MARGIN = 0.6;
+
+    /** Reports are slightly old and all nodes read the same ones, so the best of all peers would be flooded. */
+    private static final int SAMPLED_PEER_COUNT = 4;
+
+    /** The share of the window from which a user's further queries are background. */
+    private static final double USER_SHARE = 0.05;
+
+    /** Accepted queries of any size must end, also while others fill the window. */
+    private static final double MIN_THROTTLED_SHARE = 0.1;
+
+    /** Bounds, in windows, the work that no bucket has paced: of takeovers, and of underestimated or very large queries. */
+    private static final double MAX_BACKLOG_WINDOWS = 7;
+
+    /** Compute-bound queries wait for no pod, so each second of their backlog is a second of their latency. */
+    private static final double MAX_COMPUTATION_SECONDS_PER_LOOP = 0.4;
+
+    private static final double MAX_COMPUTATION_SHARE = 0.9;
     private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
     private static final int MAX_TEMPLATE_COUNT = 10_000;
 
-    /** The work of recent takeovers, in seconds of the rate limit, from which further ones wait. */
-    private static final double MAX_TAKEOVER_SECONDS = 5;
+    /** The token bucket of one priority. */
+    private final class Bucket {
+        private final boolean isBackground;
+        private double takenWork;
+        private boolean isStalled;
+
+        private Bucket(boolean isBackground) {
+            this.isBackground = isBackground;
+        }
+
+        /** A node whose queues are longer than the others' refills more slowly, so its new queries move to peers. */
+        private void refillTokens(double seconds) {
+            double speed = (WorkWindow.TARGET_DELAY_SECONDS + cluster.delaySeconds())
+                    / (WorkWindow.TARGET_DELAY_SECONDS + sample.delaySeconds());
+            double unusedWork =
+                    Math.max(0, window.getSize() - cluster.getLoad(isBackground).work());
+            takenWork = Math.max(
+                    0, Math.min(takenWork, 2 * getBurstWork()) - speed * speed * unusedWork * seconds / REFILL_SECONDS);
+        }
+
+        private void checkProgress() {
+            long overdueCount = inFlight.getTickets().stream()
+                    .filter(ticket -> ticket.isOverdue() && (isBackground || !ticket.isBackground))
+                    .count();
+            isStalled = overdueCount - sample.poolDelayedQueryCount()
+                    > Math.max(
+                            coreCount, MAX_OVERDUE_SHARE * inFlight.getTickets().size());
+        }
+
+        /** Covers the costs that work does not predict. */
+        private boolean isOverloaded() {
+            double memoryLimit = isBackground ? MAX_BACKGROUND_MEMORY_UTILIZATION : MAX_MEMORY_UTILIZATION;
+            return isStalled
+                    || sample.delaySeconds() >= MAX_DELAY_SECONDS
+                    || sample.memoryUtilization() >= memoryLimit
+                    || isBacklog(inFlight.getCompetingWork(isBackground));
+        }
+
+        private double getPressure() {
+            return isOverloaded() ? 1 : Math.min(1, takenWork / getBurstWork());
+        }
+
+        private @Nullable Refusal findRefusal() {
+            if (getPressure() < 1 || isIdle()) {
+                return null;
+            }
+            if (isBackground) {
+                return Refusal.NO_SPARE_CAPACITY;
+            }
+            return isOverloaded() ? Refusal.NODE_OVERLOADED : Refusal.CAPACITY;
+        }
+    }
 
     private final int coreCount;
-    private final AdmissionTargets targets;
-    private final RunningQueries running;
-    private final RateController rateController;
-    private final WorkBacklog backlog = new WorkBacklog();
-    private final ComputationBacklog computation;
+    private final int queryLoopCount;
+    private final WorkWindow window;
+    private final WorkInFlight inFlight = new WorkInFlight();
+    private final Bucket foreground = new Bucket(false);
+    private final Bucket background = new Bucket(true);
     private final Cache<Integer, QueryTemplate> templates = Caffeine.newBuilder()
             .maximumSize(MAX_TEMPLATE_COUNT)
             .executor(Runnable::run)
             .build();
-    private final RateMeter workRate = new RateMeter(AVERAGING_SECONDS);
-    private final RateMeter unthrottledWorkRate = new RateMeter(AVERAGING_SECONDS);
-    private final MovingAverage utilization = new MovingAverage(AVERAGING_SECONDS, 0);
-    private final DelayFilter delay;
-    private double memoryUtilization;
-    private ClusterLoad cluster = new ClusterLoad(new LoadReport(0, 0, 0, 0, 0), List.of());
+    private final MovingAverage utilization = new MovingAverage(FLIGHT_SECONDS, 0);
+    private final MovingAverage throttledRate = new MovingAverage(FLIGHT_SECONDS, 0);
+    private double intervalThrottledWork;
 
-    AdmissionPolicy(int coreCount, AdmissionTargets targets) {
+    /** A leaky bucket of the computation admitted per query loop. */
+    private double computationSeconds;
+
+    /** The one query of a new template that is foreground, so that the template is measured at any load. */
+    private @Nullable Ticket probe;
+
+    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0);
+    private int nodeCount = 1;
+    private LoadReport cluster = new LoadReport(0, 0, 0, Load.NONE, Load.NONE);
+
+    AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
         this.coreCount = coreCount;
-        this.targets = targets;
-        delay = new DelayFilter(targets.getDelaySeconds());
-        running = new RunningQueries(coreCount);
-        computation = new ComputationBacklog(EventLoops.countQueryLoops(coreCount), targets.utilization());
-        rateController = new RateController(coreCount, targets);
+        this.queryLoopCount = queryLoopCount;
+        window = new WorkWindow(coreCount, maxUtilization);
     }
 
     synchronized boolean containsTemplate(Submission submission) {
@@ -83,160 +159,177 @@ final class AdmissionPolicy {
         return getTemplate(submission).countUnobservedQueries() >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
     }
 
-    synchronized Priority getPriority(Submission submission) {
-        QueryTemplate template = getTemplate(submission);
-        return running.isNewTemplateBurst(template)
-                ? Priority.LOW
-                : backlog.getPriority(
-                        submission.user(), template.predictCost(submission).getWork());
+    /** Returns why any new query is refused, or null if one might run here or, if {@code mayForward}, at a peer. */
+    synchronized @Nullable Refusal findGeneralRefusal(boolean mayForward) {
+        return mayForward && mayPeerHaveRoom(false) ? null : foreground.findRefusal();
     }
 
-    /** Returns whether {@code submission} would be accepted now. */
-    synchronized boolean hasRoom(Submission submission) {
-        Priority priority = getPriority(submission);
-        QueryCost cost = getTemplate(submission).predictCost(submission);
-        return hasRoom(priority)
-                && computation.hasRoom(priority, cost.computationSeconds())
-                && (!cost.isVeryLarge() || running.computeVeryLargeWork() < MAX_THROTTLED_SECONDS * getBurstRate());
+    /** Returns why {@code submission} would be refused here, or null. */
+    synchronized @Nullable Refusal findRefusal(Submission submission) {
+        return findRefusal(createTicket(submission));
     }
 
-    /** Returns whether a query of {@code priority} would be accepted now. */
-    synchronized boolean hasRoom(Priority priority) {
-        // Queries that each have a core to themselves do not delay each other, whatever the rate limit is.
-        boolean hasIdleCore = priority == Priority.NORMAL && running.getCount() < coreCount;
-        return hasIdleCore ? !lacksResources(priority) : getPressure(priority) < 1;
+    /** Returns the one of {@code peers} that should run {@code submission} instead of this node, or null. */
+    synchronized <P> @Nullable P selectPeer(
+            Submission submission, List<P> peers, Function<P, LoadReport> reports, RandomGenerator random) {
+        Ticket ticket = createTicket(submission);
+        if (!mayPeerHaveRoom(ticket.isBackground)) {
+            return null;
+        }
+        double lowestPressure = (findRefusal(ticket) == null ? getBucket(ticket).getPressure() : 1) - FORWARDING_MARGIN;
+        P selected = null;
+        int firstIndex = random.nextInt(Math.max(1, peers.size()));
+        for (int offset = 0; offset < Math.min(SAMPLED_PEER_COUNT, peers.size()); offset++) {
+            P peer = peers.get((firstIndex + offset) % peers.size());
+            double pressure = reports.apply(peer).getLoad(ticket.isBackground).pressure();
+            if (pressure < lowestPressure) {
+                lowestPressure = pressure;
+                selected = peer;
+            }
+        }
+        return selected;
     }
 
-    /** Returns whether the nodes together use the whole rate limit, so that forwarding would only move a refusal. */
-    synchronized boolean isClusterSaturated(Priority priority) {
-        return cluster.computeMean(report -> Math.min(1, report.getPressure(priority))) > SATURATED_PRESSURE;
-    }
-
-    /** Returns a ticket, or null if the query is refused. */
-    synchronized @Nullable Ticket tryAdmitQuery(Submission submission) {
-        return hasRoom(submission) ? admitQuery(submission) : null;
-    }
-
-    /** Returns whether a takeover may start now. Takeovers ignore the backlog, so they displace new queries. */
+    /** Returns whether a takeover may start now. Takeovers need no tokens, so they displace new queries. */
     synchronized boolean hasRoomForTakeover() {
-        return !running.isAccumulating(Priority.NORMAL)
-                && running.computeTakeoverWork() < MAX_TAKEOVER_SECONDS * getBurstRate();
-    }
-
-    synchronized Ticket admitResumedQuery(Submission submission) {
-        Ticket ticket = admitQuery(submission);
-        ticket.isResumed = true;
-        return ticket;
+        return !foreground.isStalled && !isBacklog(inFlight.getCompetingWork(true));
     }
 
     /** Admits a query whatever the load. */
     synchronized Ticket admitQuery(Submission submission) {
-        QueryTemplate template = getTemplate(submission);
-        Ticket ticket = new Ticket(submission, getPriority(submission), template, running.isNewTemplateBurst(template));
-        template.recordStartedQuery();
-        running.addTicket(ticket);
-        workRate.addWork(QueryCost.OVERHEAD_WORK);
-        recordUsage(ticket, QueryUsage.NONE);
+        Ticket ticket = createTicket(submission);
+        if (!ticket.isBackground) {
+            foreground.takenWork += (double) ticket.getExpectedWork();
+            probe = ticket.template.isNew() ? ticket : probe;
+        }
+        background.takenWork += ticket.isVeryLarge() ? 0 : (double) ticket.getExpectedWork();
+        computationSeconds += ticket.expectedCost.computationSeconds() / queryLoopCount;
+        ticket.template.recordStartedQuery();
+        inFlight.addTicket(ticket);
         return ticket;
     }
 
     synchronized void recordUsage(Ticket ticket, QueryUsage usage) {
-        double work =
-                Math.max(0, usage.getCost().getWork() - ticket.usage.getCost().getWork());
-        workRate.addWork(work);
-        unthrottledWorkRate.addWork(ticket.isThrottled(usage.getUrlCount()) ? 0 : work);
-        computation.recordBusyTime(usage.cpuNanos() - ticket.usage.cpuNanos());
-        setCharge(ticket, ticket.recordUsage(usage));
+        if (ticket.isVeryLarge()) {
+            intervalThrottledWork += Math.max(0, usage.getDoneWork() - ticket.usage.getDoneWork());
+        }
+        double chargedSeconds = Math.max(ticket.expectedCost.computationSeconds(), ticket.usage.computationSeconds());
+        computationSeconds += Math.max(0, usage.computationSeconds() - chargedSeconds) / queryLoopCount;
+        inFlight.removeTicket(ticket);
+        ticket.recordUsage(usage);
+        inFlight.addTicket(ticket);
     }
 
     /** Ends the use of {@code ticket}; {@code truncated} is true for a query that stopped early. */
     synchronized void releaseTicket(Ticket ticket, boolean truncated) {
-        ticket.template.recordStoppedQuery(ticket.submission, ticket.usage, truncated);
-        setCharge(ticket, ticket.usage.getCost());
-        running.removeTicket(ticket);
+        inFlight.removeTicket(ticket);
+        ticket.template.recordStoppedQuery(ticket.submission.user(), ticket.usage, truncated);
+        probe = ticket.equals(probe) ? null : probe;
         if (isIdle()) {
-            // All admitted work is done, however low the rate limit is.
-            backlog.clear();
-            computation.clear();
+            computationSeconds = 0;
         }
     }
 
-    synchronized void recordSample(LoadSample sample, List<LoadReport> peerReports) {
-        double intervalSeconds = sample.intervalSeconds();
-        workRate.finishInterval(intervalSeconds);
-        unthrottledWorkRate.finishInterval(intervalSeconds);
-        utilization.addSample(sample.utilization(), intervalSeconds);
-        memoryUtilization = sample.memoryUtilization();
-        delay.addSample(sample.delaySeconds());
-        boolean isSaturated = utilization.getMean() >= targets.utilization()
-                || delay.getDelaySeconds() >= targets.getToleratedDelaySeconds();
-        running.advanceClock(intervalSeconds, isSaturated);
-        computation.advanceClock(intervalSeconds, running.getTickets());
-        cluster = new ClusterLoad(createReport(), peerReports);
-        rateController.recordLoad(intervalSeconds, cluster);
-        for (Priority priority : Priority.values()) {
-            backlog.drainWork(priority, getRateLimit() * cluster.computeRateShare(priority) * intervalSeconds);
+    synchronized void recordSample(LoadSample newSample, List<LoadReport> peerReports) {
+        sample = newSample;
+        double seconds = sample.intervalSeconds();
+        utilization.addSample(sample.utilization(), seconds);
+        throttledRate.addSample(intervalThrottledWork / seconds, seconds);
+        intervalThrottledWork = 0;
+        computationSeconds = Math.max(
+                0,
+                Math.min(computationSeconds, 2 * MAX_COMPUTATION_SECONDS_PER_LOOP) - MAX_COMPUTATION_SHARE * seconds);
+        for (Ticket ticket : inFlight.getTickets()) {
+            ticket.ageSeconds += seconds;
+            ticket.undelayedSeconds += sample.delaySeconds() < getTargetDelaySeconds() ? seconds : 0;
+        }
+        List<LoadReport> reports =
+                Stream.concat(Stream.of(createReport()), peerReports.stream()).toList();
+        nodeCount = reports.size();
+        cluster = LoadReport.average(reports);
+        window.recordLoad(
+                seconds,
+                cluster,
+                reports.stream().mapToDouble(LoadReport::delaySeconds).max().orElseThrow());
+        for (Bucket bucket : List.of(foreground, background)) {
+            bucket.refillTokens(seconds);
+            bucket.checkProgress();
         }
     }
 
     synchronized LoadReport createReport() {
+        double throttledWork = throttledRate.getMean() * FLIGHT_SECONDS;
         return new LoadReport(
-                (float) Math.max(0, utilization.getMean()),
-                (float) getPressure(Priority.NORMAL),
-                (float) getPressure(Priority.LOW),
-                (float) delay.getDelaySeconds(),
-                (float) workRate.getRate());
+                (float) Math.min(1, Math.max(0, utilization.getMean())),
+                (float) sample.delaySeconds(),
+                (float) window.getSize(),
+                new Load((float) inFlight.getCompetingWork(false), (float) foreground.getPressure()),
+                new Load((float) (throttledWork + (double) inFlight.getCompetingWork(true)), (float)
+                        background.getPressure()));
     }
 
-    synchronized void recordPoolLoad(PoolLoad load) {
-        running.setPoolLoad(load);
+    /** Returns the mean of the latest reports of all ready nodes. */
+    synchronized LoadReport getClusterReport() {
+        return cluster;
+    }
+
+    synchronized double getTargetDelaySeconds() {
+        return window.getTargetDelaySeconds();
     }
 
     synchronized boolean isIdle() {
-        return running.getCount() == 0;
+        return inFlight.getTickets().isEmpty();
     }
 
-    synchronized double getRateLimit() {
-        return rateController.getMeanRateLimit();
+    /** Returns the documents per second at which this node admits homepages under overload. */
+    synchronized double getWindowRate() {
+        return window.getSize() / (FLIGHT_SECONDS + REFILL_SECONDS);
     }
 
-    /** Returns the documents per second that are left for this node's throttled queries. */
+    /** Returns the documents per second that are left for this node's very large queries. */
     synchronized double getSpareRate() {
-        return Math.max(
-                MIN_SPARE_SHARE * getRateLimit(), MAX_FILLED_SHARE * getRateLimit() - unthrottledWorkRate.getRate());
+        double unusedRate = getWindowRate() - (double) inFlight.getCompetingWork(true) / FLIGHT_SECONDS;
+        return Math.max(MIN_THROTTLED_SHARE * getWindowRate(), unusedRate * window.getHeadroom());
     }
 
-    synchronized double getClusterDelaySeconds() {
-        return cluster.computeMean(LoadReport::delaySeconds);
+    private Ticket createTicket(Submission submission) {
+        Ticket ticket = new Ticket(submission, getTemplate(submission));
+        ticket.isBackground = ticket.isVeryLarge()
+                || (double) inFlight.getUserWork(submission.user()) > USER_SHARE * window.getSize()
+                || (ticket.template.isNew() && probe != null);
+        return ticket;
     }
 
-    /** Returns the used share of the scarcest limit. */
-    private double getPressure(Priority priority) {
-        double bucketSize = Math.max(MIN_BUCKET_SECONDS, SINGLE_NODE_BUCKET_SECONDS / Math.sqrt(cluster.getNodeCount()))
-                * getBurstRate();
-        return Math.max(lacksResources(priority) ? 1 : 0, backlog.getBacklog(priority) / bucketSize);
+    private @Nullable Refusal findRefusal(Ticket ticket) {
+        if (ticket.isComputeBound() && computationSeconds >= MAX_COMPUTATION_SECONDS_PER_LOOP) {
+            return Refusal.COMPUTATION;
+        }
+        if (ticket.isBackground
+                && isBacklog(inFlight.getVeryLargeWork())
+                && (ticket.isVeryLarge() || ticket.template.isNew())) {
+            return Refusal.NO_SPARE_CAPACITY;
+        }
+        return getBucket(ticket).findRefusal();
     }
 
-    private double getBurstRate() {
-        return Math.max(MIN_BUCKET_DOCUMENTS_PER_SECOND, getRateLimit());
+    /** While the cluster as a whole is full, a peer's room is gone before its report arrives. */
+    private boolean mayPeerHaveRoom(boolean isBackground) {
+        return nodeCount > 1 && cluster.getLoad(isBackground).pressure() < FORWARDING_MARGIN;
     }
 
-    /** Covers the costs that work does not predict. It is false while no query runs, whatever else loads the machine. */
-    private boolean lacksResources(Priority priority) {
-        double memoryLimit = priority == Priority.NORMAL ? MAX_MEMORY_UTILIZATION : MAX_LOW_PRIORITY_MEMORY_UTILIZATION;
-        return !isIdle()
-                && (delay.getDelaySeconds() >= MAX_DELAY_SECONDS
-                        || memoryUtilization >= memoryLimit
-                        || running.isAccumulating(priority));
+    private Bucket getBucket(Ticket ticket) {
+        return ticket.isBackground ? background : foreground;
+    }
+
+    private double getBurstWork() {
+        return window.getSize() * Math.max(MIN_BURST, SINGLE_NODE_BURST / Math.sqrt(nodeCount));
+    }
+
+    private boolean isBacklog(long work) {
+        return (double) work >= MAX_BACKLOG_WINDOWS * window.getSize();
     }
 
     private QueryTemplate getTemplate(Submission submission) {
         return templates.get(submission.templateHash(), hash -> new QueryTemplate(1, 1));
-    }
-
-    private void setCharge(Ticket ticket, QueryCost charge) {
-        backlog.replaceCharge(ticket.submission.user(), ticket.priority, ticket.charge.getWork(), charge.getWork());
-        computation.replaceCharge(ticket.priority, ticket.charge.computationSeconds(), charge.computationSeconds());
-        ticket.charge = charge;
     }
 }

@@ -3,34 +3,26 @@ package io.ltq.server.admission;
 import java.util.Arrays;
 
 /**
- * The mean of the latest delay samples, with outliers clipped. A single pause of any length therefore counts little,
- * frequent bursts count by their frequency, and a lasting queue counts in full. Not thread-safe.
+ * The standing delay of a queue: the mean of its latest samples without the largest. A collection pause or time that the
+ * host steals affects a few samples and so does not count, while a lasting queue counts in full. One thread adds samples;
+ * any thread reads.
  */
 final class DelayFilter {
-    /** A collection pause affects two or three samples, which do not move the median of this many. */
-    private static final int SAMPLE_COUNT = 9;
-
-    private static final double OUTLIER_FACTOR = 3;
+    private static final int SAMPLE_COUNT = 10;
+    private static final int COUNTED_SAMPLE_COUNT = 7;
 
     private final double[] samplesSeconds = new double[SAMPLE_COUNT];
-    private final double targetSeconds;
     private int nextIndex;
-    private double delaySeconds;
-
-    DelayFilter(double targetSeconds) {
-        this.targetSeconds = targetSeconds;
-    }
+    private volatile double delaySeconds;
 
     void addSample(double sampleSeconds) {
         samplesSeconds[nextIndex] = sampleSeconds;
         nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
-        double[] sorted = samplesSeconds.clone();
-        Arrays.sort(sorted);
-        double maxSeconds = OUTLIER_FACTOR * Math.max(targetSeconds, sorted[SAMPLE_COUNT / 2]);
-        delaySeconds = 0;
-        for (double seconds : sorted) {
-            delaySeconds += Math.min(seconds, maxSeconds) / SAMPLE_COUNT;
-        }
+        delaySeconds = Arrays.stream(samplesSeconds)
+                        .sorted()
+                        .limit(COUNTED_SAMPLE_COUNT)
+                        .sum()
+                / COUNTED_SAMPLE_COUNT;
     }
 
     double getDelaySeconds() {

@@ -1,46 +1,87 @@
 package io.ltq.server.admission;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node tells its peers about its load. Version 0.1.0 sends and reads only the first two fields.
+ * What a node tells its peers about its load.
  *
  * @param utilization the used share of the node's CPU
- * @param pressure the used share of the node's scarcest admission limit; from 1 on it attracts no query
- * @param lowPriorityPressure the same for queries of {@link Priority#LOW}
- * @param delaySeconds how long work waits on the node, for an event loop or on the peer connections
- * @param workRate the documents per second that the node's queries process
+ * @param delaySeconds the standing delay of the node's longest queue
+ * @param windowSize see {@link WorkWindow}
+ * @param foreground what a new foreground query competes with
+ * @param background what a new background query competes with, which includes the foreground
  */
-public record LoadReport(
-        float utilization, float pressure, float lowPriorityPressure, float delaySeconds, float workRate) {
-    private static final int ENCODED_BYTES = 5 * Float.BYTES;
-
-    /** Encodes the report of a node that cannot start queries, and so takes no share of the cluster's rate. */
-    public static byte[] encodeNotReady() {
-        return ByteBuffer.allocate(2 * Float.BYTES).putFloat(0).putFloat(1).array();
+public record LoadReport(float utilization, float delaySeconds, float windowSize, Load foreground, Load background) {
+    /**
+     * The load of one priority.
+     *
+     * @param work the work in flight, in documents
+     * @param pressure the used share of the node's burst; from 1 on it accepts no query
+     */
+    public record Load(float work, float pressure) {
+        public static final Load NONE = new Load(0, 0);
     }
 
-    /** Returns null for a node that is not ready or runs version 0.1.0. */
+    private static final int ENCODED_BYTES = 7 * Float.BYTES;
+
+    /** Encodes the report of a node that cannot start queries. */
+    public static byte[] encodeNotReady() {
+        return new byte[1];
+    }
+
+    /** Returns null for a node that is not ready. */
     static @Nullable LoadReport decodeBytes(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         return bytes.length < ENCODED_BYTES
                 ? null
                 : new LoadReport(
-                        input.getFloat(), input.getFloat(), input.getFloat(), input.getFloat(), input.getFloat());
+                        input.getFloat(),
+                        input.getFloat(),
+                        input.getFloat(),
+                        new Load(input.getFloat(), input.getFloat()),
+                        new Load(input.getFloat(), input.getFloat()));
+    }
+
+    /** Returns the mean of {@code reports}, which must not be empty. */
+    static LoadReport average(List<LoadReport> reports) {
+        return new LoadReport(
+                averageField(reports, LoadReport::utilization),
+                averageField(reports, LoadReport::delaySeconds),
+                averageField(reports, LoadReport::windowSize),
+                averageLoad(reports, false),
+                averageLoad(reports, true));
     }
 
     public byte[] encodeBytes() {
         return ByteBuffer.allocate(ENCODED_BYTES)
                 .putFloat(utilization)
-                .putFloat(pressure)
-                .putFloat(lowPriorityPressure)
                 .putFloat(delaySeconds)
-                .putFloat(workRate)
+                .putFloat(windowSize)
+                .putFloat(foreground.work)
+                .putFloat(foreground.pressure)
+                .putFloat(background.work)
+                .putFloat(background.pressure)
                 .array();
     }
 
-    float getPressure(Priority priority) {
-        return priority == Priority.NORMAL ? pressure : lowPriorityPressure;
+    Load getLoad(boolean isBackground) {
+        return isBackground ? background : foreground;
+    }
+
+    private static Load averageLoad(List<LoadReport> reports, boolean isBackground) {
+        return new Load(
+                averageField(reports, report -> report.getLoad(isBackground).work),
+                averageField(reports, report -> report.getLoad(isBackground).pressure));
+    }
+
+    private static float averageField(List<LoadReport> reports, ToDoubleFunction<LoadReport> field) {
+        double sum = 0;
+        for (LoadReport report : reports) {
+            sum += field.applyAsDouble(report);
+        }
+        return (float) (sum / reports.size());
     }
 }

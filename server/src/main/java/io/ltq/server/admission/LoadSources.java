@@ -2,19 +2,30 @@ package io.ltq.server.admission;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * What admission samples from the other parts of a node.
  *
- * @param memoryUtilization the used share of the memory for running queries
+ * @param executors the other executors for which queries wait, grouped by the name of their queue in the metrics
  * @param queuedRequestCount the requests that wait at this node because their owners hold too many
+ * @param hasConnectionBacklog whether this node's requests wait for connections at most providers
+ * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection, which one provider can cause
+ * @param memoryUtilization the used share of the memory for running queries
  */
 public record LoadSources(
-        DoubleSupplier memoryUtilization,
+        List<? extends ScheduledExecutorService> queryLoops,
+        Map<String, List<? extends Executor>> executors,
         Supplier<Map<Member, PeerLoad>> peerLoads,
         LongSupplier queuedRequestCount,
-        Supplier<PoolLoad> poolLoad) {}
+        BooleanSupplier hasConnectionBacklog,
+        IntSupplier poolDelayedQueryCount,
+        DoubleSupplier memoryUtilization) {}

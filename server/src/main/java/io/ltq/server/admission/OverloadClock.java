@@ -6,7 +6,7 @@ package io.ltq.server.admission;
  * that is merely busy extends none. One thread records; any thread reads.
  */
 final class OverloadClock {
-    /** A small part of a pod's response time, and twice the default target of admission. */
+    /** A small part of a pod's response time, and well above the delay that admission allows. */
     private static final double TOLERATED_DELAY_SECONDS = 0.04;
 
     private volatile long lostNanos;

@@ -2,45 +2,50 @@ package io.ltq.server.admission;
 
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The expected cost of the queries that differ only in their IRIs, strings and numbers. An application sends a few
  * templates many times, so earlier instances predict the cost of the next. Guarded by the policy's lock.
+ *
+ * <p>Invariant: no user raises the estimate for the others beyond {@link #LARGE_COST}, since it is the median of the
+ * latest users.
  */
 final class QueryTemplate {
-    /** A rule that follows this many links in sequence gets {@link #MAX_INITIAL_DOCUMENT_COUNT}. */
+    /** A rule that follows this many links in sequence is assumed to have {@link #LARGE_COST}. */
     static final int MAX_LINK_DEPTH = 4;
 
     /** A query that has reached this many URLs is not small. */
     static final int FAN_OUT_URL_COUNT = 500;
 
-    /** Assumed of a template that is known to fan out, or to be compute-bound, but not by how much. */
-    static final QueryCost LARGE_COST = QueryCost.of(10_000, 0, 0.1);
+    /** Assumed of a template that fans out, or is compute-bound, until one of its queries has ended. */
+    static final Cost LARGE_COST = new Cost(10_000, 0.1);
 
-    private static final int ASSUMED_LINKS_PER_DOCUMENT = 7;
+    private static final int ASSUMED_LINKS_PER_DOCUMENT = 10;
+    private static final int MAX_USER_COUNT = 15;
 
-    /** Lets an idle node accept a few dozen queries that may be of any size. See journal/expensive-queries.md. */
-    private static final int MAX_INITIAL_DOCUMENT_COUNT = 2_000;
-
-    /** A query that has neither fanned out nor computed in this time, with CPU to spare, waits for a slow pod. */
+    /** A query that has neither fanned out nor computed in this time, with no standing queue, waits for a slow pod. */
     private static final double OBSERVATION_SECONDS = 2;
 
-    private final CostHistory history = new CostHistory();
+    /** Less computation is the cost of a few hundred documents, which needs no limit of its own. */
+    private static final double MIN_COMPUTATION_SECONDS = 0.01;
 
-    /** The estimate until an instance has ended. */
-    private QueryCost provisionalCost;
+    /** See {@link QueryUsage} for the units. */
+    record Cost(double work, double computationSeconds) {}
 
-    /** Whether {@link #provisionalCost} is high enough, or well enough founded, to admit a burst by it. */
+    private final Map<String, Cost> costsByUser = new LinkedHashMap<>();
+    private Cost typicalCost;
     private boolean hasSafeEstimate;
-
     private boolean isNew = true;
     private int runningQueryCount;
 
     QueryTemplate(int seedCount, int linkDepth) {
-        double documentCount = seedCount * Math.pow(ASSUMED_LINKS_PER_DOCUMENT, linkDepth);
-        provisionalCost = QueryCost.of(Math.min(documentCount, MAX_INITIAL_DOCUMENT_COUNT), 0, 0);
-        hasSafeEstimate = documentCount >= MAX_INITIAL_DOCUMENT_COUNT;
+        double work = QueryUsage.OVERHEAD_WORK + seedCount * Math.pow(ASSUMED_LINKS_PER_DOCUMENT, linkDepth);
+        typicalCost = new Cost(Math.min(work, LARGE_COST.work()), 0);
+        hasSafeEstimate = work >= LARGE_COST.work();
     }
 
     /** Hashes the template of {@code request} without parsing it. A collision only merges two estimates. */
@@ -67,18 +72,13 @@ final class QueryTemplate {
         return hash;
     }
 
-    QueryCost predictCost(Submission submission) {
-        QueryCost cost = history.isEmpty() ? provisionalCost : history.predictCost(submission.user());
-        return cost.limitDocuments(submission.maxDocuments());
+    Cost predictCost(String user) {
+        return costsByUser.getOrDefault(user, typicalCost);
     }
 
     /** Returns true until an instance has ended that was not very large. */
     boolean isNew() {
         return isNew;
-    }
-
-    boolean hasRunningQueries() {
-        return runningQueryCount > 0;
     }
 
     /** Returns the number of running instances while they are only assumed to be small, and 0 otherwise. */
@@ -90,23 +90,42 @@ final class QueryTemplate {
         runningQueryCount++;
     }
 
-    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
-        boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
-        hasSafeEstimate |= hasFannedOut || usage.isComputeBound() || unsaturatedSeconds >= OBSERVATION_SECONDS;
-        provisionalCost = new QueryCost(
-                (hasFannedOut ? LARGE_COST : provisionalCost).traversalWork(),
-                0,
-                (usage.isComputeBound() ? LARGE_COST : provisionalCost).computationSeconds());
+    void recordRunningQuery(QueryUsage usage, double undelayedSeconds) {
+        if (costsByUser.isEmpty()) {
+            boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
+            boolean isComputing = usage.computationSeconds() > 0;
+            hasSafeEstimate |= hasFannedOut || isComputing || undelayedSeconds >= OBSERVATION_SECONDS;
+            typicalCost = new Cost(
+                    (hasFannedOut ? LARGE_COST : typicalCost).work(),
+                    (isComputing ? LARGE_COST : typicalCost).computationSeconds());
+        }
     }
 
     /** The usage of a query that was {@code truncated} is only a lower bound. */
-    void recordStoppedQuery(Submission submission, QueryUsage usage, boolean truncated) {
+    void recordStoppedQuery(String user, QueryUsage usage, boolean truncated) {
         runningQueryCount--;
         hasSafeEstimate |= !truncated || usage.fetchedCount() > 0;
-        QueryCost cost = usage.getCost();
-        if (!truncated || cost.getWork() > predictCost(submission).getWork()) {
-            isNew &= cost.isVeryLarge();
-            history.recordCost(submission.user(), cost);
+        Cost cost = new Cost(
+                usage.getDoneWork(),
+                usage.computationSeconds() < MIN_COMPUTATION_SECONDS ? 0 : usage.computationSeconds());
+        Cost expected = predictCost(user);
+        if (truncated && cost.work() <= expected.work() && cost.computationSeconds() <= expected.computationSeconds()) {
+            return;
         }
+        isNew &= cost.work() > Ticket.MAX_ORDINARY_WORK;
+        costsByUser.remove(user);
+        costsByUser.put(user, cost);
+        if (costsByUser.size() > MAX_USER_COUNT) {
+            costsByUser.remove(costsByUser.keySet().iterator().next());
+        }
+        typicalCost = new Cost(findMedian(Cost::work), findMedian(Cost::computationSeconds));
+    }
+
+    private double findMedian(ToDoubleFunction<Cost> component) {
+        double[] values =
+                costsByUser.values().stream().mapToDouble(component).sorted().toArray();
+        return values.length == 1
+                ? Math.min(values[0], component.applyAsDouble(LARGE_COST))
+                : values[(values.length - 1) / 2];
     }
 }

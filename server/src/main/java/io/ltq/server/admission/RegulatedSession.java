@@ -52,7 +52,7 @@ final class RegulatedSession extends ForwardingFetchSession {
 
     @Override
     public long reserveSlice(int knownUrlCount) {
-        double work = requestCount + QueryCost.WORK_PER_URL * knownUrlCount;
+        double work = requestCount + QueryUsage.WORK_PER_URL * knownUrlCount;
         urlCount = knownUrlCount;
         isThrottled = isThrottledAtUrlCount.test(knownUrlCount);
         if (isWaiting) {
@@ -74,7 +74,7 @@ final class RegulatedSession extends ForwardingFetchSession {
     public void requestDocument(int requestId, String url, FetchPriority priority) {
         requestCount++;
         FetchPriority throttledPriority =
-                urlCount > WorkBacklog.MAX_NORMAL_WORK ? FetchPriority.BULK : FetchPriority.BACKGROUND;
+                urlCount > Ticket.MAX_ORDINARY_WORK ? FetchPriority.BULK : FetchPriority.BACKGROUND;
         super.requestDocument(requestId, url, isThrottled ? throttledPriority : priority);
     }
 

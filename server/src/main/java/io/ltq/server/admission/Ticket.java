@@ -1,73 +1,68 @@
 package io.ltq.server.admission;
 
-/** One admitted query. Guarded by the lock of its {@link AdmissionPolicy}, except for {@link #isThrottled}. */
+/** One query's charge. Guarded by the lock of its {@link AdmissionPolicy}, except for {@link #isThrottled}. */
 final class Ticket {
-    /** Allows a query that reached its deadline to list its pending documents as skipped. */
-    private static final double ENDING_SECONDS = 0.5;
-
-    /** The mean covers smaller deviations. Charging those at once, and refunding others at their end, overcharges. */
-    private static final double OUTLIER_FACTOR = 2.5;
-
-    /** A computation shows no pending work, so it is expected to take as long again. */
-    private static final double COMPUTATION_FACTOR = 2;
+    /** Half the default {@code maxDocuments}: above the largest homepage, and below a query through a hub. */
+    static final int MAX_ORDINARY_WORK = 25_000;
 
     final Submission submission;
-    final Priority priority;
     final QueryTemplate template;
-
-    /** Whether the query has normal priority although nothing is known of its cost, in order to measure its template. */
-    final boolean isProbe;
-
-    /** Whether the query is compute-bound and has run between its last two samples. */
-    boolean isComputing;
-
-    boolean isResumed;
+    final QueryTemplate.Cost expectedCost;
+    boolean isBackground;
     QueryUsage usage = QueryUsage.NONE;
-    QueryCost charge = QueryCost.ZERO;
     double ageSeconds;
 
-    /** The part of {@link #ageSeconds} in which the node had CPU to spare. */
-    double unsaturatedSeconds;
+    /** The part of {@link #ageSeconds} in which the node had no standing queue. */
+    double undelayedSeconds;
 
-    private final boolean isInNewTemplateBurst;
-    private volatile boolean isThrottledFromFanOut;
+    /** The work that the query is expected to cause in all. */
+    private volatile double expectedWork;
 
-    Ticket(Submission submission, Priority priority, QueryTemplate template, boolean isInNewTemplateBurst) {
+    Ticket(Submission submission, QueryTemplate template) {
         this.submission = submission;
-        this.priority = priority;
         this.template = template;
-        this.isInNewTemplateBurst = isInNewTemplateBurst;
-        isProbe = priority == Priority.NORMAL && template.isNew();
+        expectedCost = template.predictCost(submission.user());
+        expectedWork = predictWork();
     }
 
-    /** Returns the query's new charge, which never falls while it runs. */
-    QueryCost recordUsage(QueryUsage newUsage) {
-        isComputing = newUsage.isComputeBound() && newUsage.cpuNanos() > usage.cpuNanos();
+    void recordUsage(QueryUsage newUsage) {
         usage = newUsage;
-        template.recordRunningQuery(usage, unsaturatedSeconds);
-        QueryCost expected = template.predictCost(submission);
-        isThrottledFromFanOut = expected.isVeryLarge() || (isInNewTemplateBurst && !isResumed && template.isNew());
-        QueryCost committed = usage.getCommittedCost();
-        boolean isOutlier = committed.traversalWork() > OUTLIER_FACTOR * expected.traversalWork();
-        return charge.combineWith(expected, Math::max)
-                .combineWith(
-                        new QueryCost(
-                                isOutlier ? committed.traversalWork() : 0,
-                                committed.skippingWork(),
-                                COMPUTATION_FACTOR * committed.computationSeconds()),
-                        Math::max);
+        template.recordRunningQuery(usage, undelayedSeconds);
+        expectedWork = Math.max(predictWork(), usage.getKnownWork());
+    }
+
+    long getExpectedWork() {
+        return Math.round(expectedWork);
+    }
+
+    /** Returns the work that the query is still expected to cause. */
+    long getRemainingWork() {
+        return Math.round(expectedWork * usage.getPendingShare());
+    }
+
+    boolean isVeryLarge() {
+        return expectedWork > MAX_ORDINARY_WORK;
+    }
+
+    boolean isComputeBound() {
+        return expectedCost.computationSeconds() > 0 || usage.computationSeconds() > 0;
     }
 
     /** Returns whether the query yields to the others once it has reached {@code urlCount} URLs. Thread-safe. */
     boolean isThrottled(int urlCount) {
-        return urlCount > (isThrottledFromFanOut ? QueryTemplate.FAN_OUT_URL_COUNT : WorkBacklog.MAX_NORMAL_WORK);
+        return urlCount > (isVeryLarge() ? QueryTemplate.FAN_OUT_URL_COUNT : MAX_ORDINARY_WORK);
     }
 
-    /** Returns whether an unthrottled query still fetches after its timeout, which only the engine's delays can cause. */
+    /** Returns whether an ordinary query has outlived its timeout, which only the engine's delays can cause. */
     boolean isOverdue() {
-        return !isThrottled(usage.getUrlCount())
-                && charge.getWork() <= WorkBacklog.MAX_NORMAL_WORK
-                && usage.pendingCount() > 0
-                && ageSeconds > submission.timeoutMs() / 1e3 + ENDING_SECONDS;
+        return !isVeryLarge() && !isComputeBound() && ageSeconds > 1 + submission.timeoutMs() / 1e3;
+    }
+
+    /** A large cost may be that of skipped URLs, which {@code maxDocuments} does not bound. */
+    private double predictWork() {
+        double work = template.predictCost(submission.user()).work();
+        return work > MAX_ORDINARY_WORK
+                ? work
+                : Math.min(work, (double) QueryUsage.OVERHEAD_WORK + submission.maxDocuments());
     }
 }

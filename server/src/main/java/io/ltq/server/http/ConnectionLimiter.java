@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 public final class ConnectionLimiter {
     /** The limits of one port. */
     public record Limits(int maxConnectionCount, long maxRequestBytes) {
-        /** Both ports and the forwarded calls together then leave over half of the descriptors to pods and the log. */
-        private static final int DESCRIPTORS_PER_CONNECTION = 8;
+        /** Pods may take seven eighths of the descriptors, and peers and the log need some of the rest. */
+        private static final int DESCRIPTORS_PER_CONNECTION = 12;
 
         private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
         private static final int HEAP_BYTES_PER_REQUEST_BYTE = 32;

@@ -7,7 +7,7 @@ import java.util.List;
  * The body of {@code GET /v1/node}.
  *
  * @param utilization the used share of the node's CPU
- * @param pressure the used share of the node's scarcest admission limit
+ * @param pressure the used share of the node's burst; from 1 on it accepts no query
  * @param hottestPods the pods in most demand among those that this node owns
  */
 public record NodeLoad(

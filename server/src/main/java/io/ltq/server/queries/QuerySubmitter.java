@@ -1,7 +1,5 @@
 package io.ltq.server.queries;
 
-import io.ltq.api.ErrorCode;
-import io.ltq.api.LtqException;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.Member;
 import io.ltq.engine.execution.QueryHandle;
@@ -45,8 +43,8 @@ public final class QuerySubmitter {
      * the body, so that a refusal under overload costs almost no CPU and waits for no other thread.
      */
     public void requireCapacity(ApiCall call) {
-        if (readiness.isReady() && admission.isFull(!call.isForwarded())) {
-            throw new LtqException(ErrorCode.BUSY, "the cluster has no capacity for another query now; retry later");
+        if (readiness.isReady()) {
+            admission.requireCapacity(!call.isForwarded());
         }
     }
 
@@ -93,16 +91,10 @@ public final class QuerySubmitter {
 
     private Future<QueryHandle> admitQuery(
             ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
-        boolean awaitingEstimate = admission.isAwaitingEstimate(submission);
-        if (awaitingEstimate && call.mayRetry(ESTIMATE_TIMEOUT)) {
+        if (admission.isAwaitingEstimate(submission) && call.mayRetry(ESTIMATE_TIMEOUT)) {
             return call.awaitRetryInterval()
                     .compose(unused -> startQuery(call, identity, request, reservation, submission));
         }
-        AdmissionController.Permit permit = awaitingEstimate ? null : admission.tryAdmitQuery(submission);
-        if (permit == null) {
-            throw new LtqException(
-                    ErrorCode.BUSY, "the cluster has no capacity for another query of this user now; retry later");
-        }
-        return call.adaptFuture(launcher.startQuery(request, identity, permit, reservation));
+        return call.adaptFuture(launcher.startQuery(request, identity, admission.admitQuery(submission), reservation));
     }
 }

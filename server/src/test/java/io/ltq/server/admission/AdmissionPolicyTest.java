@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionPolicyTest {
-    private final AdmissionPolicy policy = new AdmissionPolicy(2, AdmissionTargets.DEFAULT);
+    private final AdmissionPolicy policy = new AdmissionPolicy(2, 1, 1);
 
     @Test
     void acceptsAThousandSmallQueriesASecondWhileAColdJvmSaturatesTwoCores() {
@@ -26,11 +26,11 @@ class AdmissionPolicyTest {
             assertThat(ticket).as("ticket at %d ms", millis).isNotNull();
             running.add(ticket);
             if (running.size() > 250) {
-                policy.recordUsage(running.element(), new QueryUsage(3, 0, 0, 0, false));
+                policy.recordUsage(running.element(), new QueryUsage(3, 0, 0, 0));
                 policy.releaseTicket(running.remove(), false);
             }
             if (millis % 100 == 99) {
-                policy.recordSample(new LoadSample(0.1, millis < 5_000 ? 1 : 0.6, 0.01, 0.1), List.of());
+                recordSample(millis < 5_000 ? 1 : 0.6, 0.01, 0.1);
             }
         }
     }
@@ -38,9 +38,7 @@ class AdmissionPolicyTest {
     @ParameterizedTest
     @CsvSource({"0.5,0,9", "0,0.95,1"})
     void refusesOnLagOrMemoryUnlessNoQueryRuns(double lagSeconds, double memoryUtilization, int sampleCount) {
-        IntStream.range(0, sampleCount)
-                .forEach(
-                        index -> policy.recordSample(new LoadSample(0.1, 1, lagSeconds, memoryUtilization), List.of()));
+        IntStream.range(0, sampleCount).forEach(index -> recordSample(1, lagSeconds, memoryUtilization));
         Ticket ticket = tryAdmitQuery("alice");
         assertThat(ticket).isNotNull();
         assertThat(tryAdmitQuery("bob")).isNull();
@@ -56,9 +54,8 @@ class AdmissionPolicyTest {
                 .mapToObj(index -> tryAdmitQuery("first-" + index))
                 .toList();
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
-        IntStream.range(0, sampleCount)
-                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of()));
-        policy.recordUsage(tickets.get(0), new QueryUsage(1, pendingCount, 0, 0, false));
+        IntStream.range(0, sampleCount).forEach(index -> recordSample(0.1, 0, 0));
+        policy.recordUsage(tickets.get(0), new QueryUsage(1, pendingCount, 0, 0));
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isFalse();
         assertThat(IntStream.range(0, 200).allMatch(index -> tryAdmitQuery("later-" + index) != null))
                 .isEqualTo(expectedAllAdmitted);
@@ -67,8 +64,8 @@ class AdmissionPolicyTest {
     @Test
     void limitsABurstOfANewTemplateWhoseFirstQueryStillComputes() {
         Ticket ticket = policy.admitQuery(createSubmission("first"));
-        IntStream.range(0, 25).forEach(index -> policy.recordSample(new LoadSample(0.1, 0.5, 0, 0), List.of()));
-        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, 1_000_000_000, true));
+        IntStream.range(0, 25).forEach(index -> recordSample(0.5, 0, 0));
+        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, 1));
 
         long admittedCount = countAdmittedQueries(index -> createSubmission("later-" + index));
 
@@ -80,9 +77,9 @@ class AdmissionPolicyTest {
 
     @ParameterizedTest
     @CsvSource({"1, 1000, 1000", "250, 2, 5"})
-    void limitsABurstOfSmallQueriesByTheirCpuTime(long cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
+    void limitsABurstOfSmallQueriesByTheirCpuTime(int cpuMillis, long minAdmittedCount, long maxAdmittedCount) {
         Ticket ticket = policy.admitQuery(createSubmission("first"));
-        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, cpuMillis * 1_000_000, true));
+        policy.recordUsage(ticket, new QueryUsage(8, 0, 0, cpuMillis / 1e3));
         policy.releaseTicket(ticket, false);
 
         long admittedCount = countAdmittedQueries(index -> new Submission("later-" + index, 0, 8, 10_000));
@@ -98,9 +95,9 @@ class AdmissionPolicyTest {
                 .toList();
 
         for (int pendingCount : new int[] {600, 20_000, 50_000}) {
-            hubQueries.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, pendingCount, 0, 0, false)));
+            hubQueries.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, pendingCount, 0, 0)));
 
-            assertThat(policy.tryAdmitQuery(new Submission("later", 1, 50_000, 10_000)))
+            assertThat(tryAdmitQuery(new Submission("later", 1, 50_000, 10_000)))
                     .isNull();
             assertThat(tryAdmitQuery("ordinary-" + pendingCount)).isNotNull();
         }
@@ -116,16 +113,16 @@ class AdmissionPolicyTest {
         for (int step = 0; step < 1_200; step++) {
             Ticket ticket = tryAdmitQuery("user-" + step);
             if (ticket != null) {
-                policy.recordUsage(ticket, new QueryUsage(100, 1, 0, 0, false));
+                policy.recordUsage(ticket, new QueryUsage(100, 1, 0, 0));
                 stalled.add(ticket);
             }
-            policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of());
+            recordSample(0.1, 0, 0);
         }
 
         assertThat(stalled).hasSizeBetween(100, 150);
         assertThat(policy.hasRoomForTakeover()).isEqualTo(!isKnownTemplate);
         stalled.stream().skip(1).forEach(ticket -> policy.releaseTicket(ticket, false));
-        policy.recordSample(new LoadSample(0.1, 0.1, 0, 0), List.of());
+        recordSample(0.1, 0, 0);
         assertThat(tryAdmitQuery("later")).isNotNull();
     }
 
@@ -135,7 +132,7 @@ class AdmissionPolicyTest {
         List<Ticket> resumed = new ArrayList<>();
 
         while (policy.hasRoomForTakeover() && resumed.size() < 100) {
-            resumed.add(policy.admitResumedQuery(createSubmission("user-" + resumed.size())));
+            resumed.add(policy.admitQuery(createSubmission("user-" + resumed.size())));
         }
 
         assertThat(resumed).hasSizeBetween(15, 20);
@@ -144,15 +141,14 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("later")).isNull();
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 0", "0.3, 0.05"})
-    void doesNotTakeAStarvedQueryForASmallOne(double utilization, double delaySeconds) {
+    @Test
+    void doesNotTakeAStarvedQueryForASmallOne() {
         Ticket ticket = tryAdmitQuery("first");
         IntStream.range(0, 3).forEach(index -> tryAdmitQuery("user-" + index));
 
         for (int step = 0; step < 50; step++) {
-            policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, 0), List.of());
-            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0, false));
+            recordSample(0.3, 0.05, 0);
+            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0));
         }
 
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
@@ -162,11 +158,11 @@ class AdmissionPolicyTest {
     void limitsABurstAsSoonAsAStarvedQueryIsComputeBound() {
         Ticket ticket = tryAdmitQuery("first");
         for (int step = 0; step < 50; step++) {
-            policy.recordSample(new LoadSample(0.1, 1, 0.05, 0), List.of());
-            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0, false));
+            recordSample(1, 0.05, 0);
+            policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0));
         }
 
-        policy.recordUsage(ticket, new QueryUsage(4, 0, 0, 5_000_000, true));
+        policy.recordUsage(ticket, new QueryUsage(4, 0, 0, 0.005));
 
         assertThat(countAdmittedQueries(index -> createSubmission("later-" + index)))
                 .isBetween(1L, 5L);
@@ -182,37 +178,56 @@ class AdmissionPolicyTest {
             Submission submission = new Submission("user-" + index, 1 + index % templateCount, 50_000, 10_000);
             policy.addTemplate(submission, new QueryTemplate(1, QueryTemplate.MAX_LINK_DEPTH));
             assertThat(policy.isAwaitingEstimate(submission)).isFalse();
-            Optional.ofNullable(policy.tryAdmitQuery(submission)).ifPresent(tickets::add);
+            Optional.ofNullable(tryAdmitQuery(submission)).ifPresent(tickets::add);
         }
-        tickets.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, 9_000, 0, 0, false)));
+        tickets.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, 9_000, 0, 0)));
 
-        assertThat(tickets).hasSizeBetween(10, 50);
-        assertThat(tickets).filteredOn(ticket -> !ticket.isThrottled(9_000)).hasSizeBetween(1, 2);
+        assertThat(tickets).hasSizeBetween(2, 4);
         assertThat(tryAdmitQuery("ordinary")).isNotNull();
     }
 
     @ParameterizedTest
     @CsvSource({"0, false", "200000, true"})
-    void throttlesABurstOfANewTemplateUntilItProvesOrdinary(int skippedCount, boolean expectedThrottled) {
-        List<Ticket> tickets = IntStream.range(0, 3)
-                .mapToObj(index -> tryAdmitQuery("user-" + index))
-                .toList();
-        Ticket last = tickets.get(2);
+    void throttlesATemplateFromItsFanOutOnceItProvesVeryLarge(int skippedCount, boolean expectedThrottled) {
+        Ticket last = tryAdmitQuery("last");
+        runQuery("alice", new QueryUsage(9_000, 0, skippedCount, 0));
+        runQuery("bob", new QueryUsage(9_000, 0, skippedCount, 0));
+
+        policy.recordUsage(last, new QueryUsage(100, 900, 0, 0));
+
         assertThat(last.isThrottled(100)).isFalse();
-        assertThat(last.isThrottled(1_000)).isTrue();
-
-        for (Ticket ticket : tickets.subList(0, 2)) {
-            policy.recordUsage(ticket, new QueryUsage(9_000, 0, skippedCount, 0, false));
-            policy.releaseTicket(ticket, false);
-            policy.recordUsage(last, new QueryUsage(100, 900, 0, 0, false));
-
-            assertThat(last.isThrottled(1_000)).isEqualTo(expectedThrottled);
-        }
+        assertThat(last.isThrottled(1_000)).isEqualTo(expectedThrottled);
+        assertThat(last.isThrottled(30_000)).isTrue();
     }
 
     @Test
-    void reservesAFifthOfTheRateLimitFromThrottledQueries() {
-        assertThat(policy.getSpareRate()).isEqualTo(0.8 * policy.getRateLimit());
+    void slowsVeryLargeQueriesToATenthOfTheRateWhileOtherWorkWaits() {
+        assertThat(policy.getSpareRate()).isEqualTo(policy.getWindowRate());
+
+        recordSample(0.5, 2 * WorkWindow.TARGET_DELAY_SECONDS, 0);
+
+        assertThat(policy.getSpareRate()).isEqualTo(0.1 * policy.getWindowRate());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, NODE_OVERLOADED", "20,"})
+    void ignoresOverdueQueriesThatWaitForOneProvider(int poolDelayedQueryCount, Refusal expectedRefusal) {
+        runQuery("first", QueryUsage.NONE);
+        IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
+
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount), List.of());
+
+        assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
+    }
+
+    @Test
+    void shrinksTheWindowAboveTheTargetUtilization() {
+        AdmissionPolicy limited = new AdmissionPolicy(2, 1, 0.25);
+        double initialRate = limited.getWindowRate();
+
+        IntStream.range(0, 100).forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0), List.of()));
+
+        assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
 
     @Test
@@ -221,54 +236,51 @@ class AdmissionPolicyTest {
         int admittedCount = 0;
 
         for (int step = 0; step < 200; step++) {
-            for (; policy.hasRoom(createSubmission("user-" + admittedCount)); admittedCount++) {
-                runQuery("user-" + admittedCount, new QueryUsage(8, 0, 0, 100_000_000, true));
+            for (; hasRoom(createSubmission("user-" + admittedCount)); admittedCount++) {
+                runQuery("user-" + admittedCount, new QueryUsage(8, 0, 0, 0.1));
             }
-            assertThat(policy.hasRoom(new Submission("other", 2, 50_000, 10_000)))
-                    .isTrue();
-            policy.recordSample(new LoadSample(0.1, 0.45, 0.002, 0), List.of());
+            assertThat(hasRoom(new Submission("other", 2, 50_000, 10_000))).isTrue();
+            recordSample(0.45, 0.002, 0);
         }
 
         assertThat(admittedCount).as("queries of 0.1 s in 20 s").isBetween(175, 190);
     }
 
     @ParameterizedTest
-    @CsvSource({"50, false", "5, true"})
-    void refusesComputationWhileQueriesWaitForTheLoop(long cpuMillis, boolean expectedRoom) {
-        runQuery("first", new QueryUsage(8, 0, 0, 20_000_000, true));
+    @CsvSource({"250, false", "5, true"})
+    void refusesComputationWhileRunningQueriesExceedTheirEstimates(int cpuMillis, boolean expectedRoom) {
+        runQuery("first", new QueryUsage(8, 0, 0, 0.02));
 
         for (String user : List.of("alice", "bob")) {
-            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, cpuMillis * 1_000_000, true));
+            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, cpuMillis / 1e3));
         }
-        policy.recordSample(new LoadSample(0.1, 0.5, 0.002, 0), List.of());
+        recordSample(0.5, 0.002, 0);
 
-        assertThat(policy.hasRoom(createSubmission("carol"))).isEqualTo(expectedRoom);
+        assertThat(hasRoom(createSubmission("carol"))).isEqualTo(expectedRoom);
     }
 
     @Test
     void raisesAnEstimateOnlyForTheUserWithExpensiveQueries() {
         QueryTemplate template = new QueryTemplate(1, 1);
-        QueryUsage ordinary = new QueryUsage(300, 0, 0, 0, false);
-        QueryUsage expensive = new QueryUsage(50_000, 0, 200_000, 5_000_000_000L, true);
-        template.recordStoppedQuery(createSubmission("greedy"), expensive, false);
-        assertThat(template.predictCost(createSubmission("alice"))).isEqualTo(QueryTemplate.LARGE_COST);
-        template.recordStoppedQuery(createSubmission("alice"), ordinary, false);
+        QueryUsage ordinary = new QueryUsage(300, 0, 0, 0);
+        QueryUsage expensive = new QueryUsage(50_000, 0, 200_000, 5);
+        template.recordStoppedQuery("greedy", expensive, false);
+        assertThat(template.predictCost("alice")).isEqualTo(QueryTemplate.LARGE_COST);
+        template.recordStoppedQuery("alice", ordinary, false);
 
-        IntStream.range(0, 100)
-                .forEach(index -> template.recordStoppedQuery(createSubmission("greedy"), expensive, false));
+        IntStream.range(0, 100).forEach(index -> template.recordStoppedQuery("greedy", expensive, false));
 
-        assertThat(template.predictCost(createSubmission("bob"))).isEqualTo(ordinary.getCost());
-        assertThat(template.predictCost(createSubmission("greedy"))).isEqualTo(expensive.getCost());
+        assertThat(template.predictCost("bob")).isEqualTo(new QueryTemplate.Cost(ordinary.getDoneWork(), 0));
+        assertThat(template.predictCost("greedy")).isEqualTo(new QueryTemplate.Cost(expensive.getDoneWork(), 5));
     }
 
     @Test
     void doesNotLowerAnEstimateForATruncatedQuery() {
         QueryTemplate template = new QueryTemplate(1, 1);
-        template.recordStoppedQuery(createSubmission("alice"), new QueryUsage(9_000, 0, 0, 0, false), false);
-        template.recordStoppedQuery(createSubmission("bob"), new QueryUsage(100, 0, 0, 0, false), true);
+        template.recordStoppedQuery("alice", new QueryUsage(9_000, 0, 0, 0), false);
+        template.recordStoppedQuery("bob", new QueryUsage(100, 0, 0, 0), true);
 
-        assertThat(template.predictCost(createSubmission("carol")).getWork())
-                .isEqualTo(9_000 + QueryCost.OVERHEAD_WORK);
+        assertThat(template.predictCost("carol").work()).isEqualTo(9_000 + QueryUsage.OVERHEAD_WORK);
     }
 
     @Test
@@ -282,12 +294,12 @@ class AdmissionPolicyTest {
 
     private long countAdmittedQueries(IntFunction<Submission> submissions) {
         return IntStream.range(0, 1000)
-                .filter(index -> policy.tryAdmitQuery(submissions.apply(index)) != null)
+                .filter(index -> tryAdmitQuery(submissions.apply(index)) != null)
                 .count();
     }
 
     private void runHomepage() {
-        runQuery("first", new QueryUsage(9_000, 0, 0, 0, false));
+        runQuery("first", new QueryUsage(9_000, 0, 0, 0));
     }
 
     private void runQuery(String user, QueryUsage usage) {
@@ -297,7 +309,19 @@ class AdmissionPolicyTest {
     }
 
     private Ticket tryAdmitQuery(String user) {
-        return policy.tryAdmitQuery(createSubmission(user));
+        return tryAdmitQuery(createSubmission(user));
+    }
+
+    private Ticket tryAdmitQuery(Submission submission) {
+        return hasRoom(submission) ? policy.admitQuery(submission) : null;
+    }
+
+    private boolean hasRoom(Submission submission) {
+        return policy.findRefusal(submission) == null;
+    }
+
+    private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
+        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0), List.of());
     }
 
     private static Submission createSubmission(String user) {

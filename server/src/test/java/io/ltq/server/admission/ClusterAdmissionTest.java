@@ -2,7 +2,6 @@ package io.ltq.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -13,17 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The policies of a whole cluster in a closed loop with its load, on a simulated clock and with a fixed seed. */
 class ClusterAdmissionTest {
-    /** A delay at which the simulated queries keep {@link #MAX_LATENCY_RATIO} under overload. */
-    private static final AdmissionTargets TARGETS = new AdmissionTargets(0.9, Duration.ofMillis(10));
-
-    /** The queries per second at which the sixty nodes reach the target delay. */
+    /** The queries per second at which the sixty nodes have a mean delay of 10 ms, and little latency to spare. */
     private static final double CAPACITY = 290;
 
     /** The same for each node of a cluster with a speed of 1. */
     private static final double NODE_CAPACITY = 4.85;
-
-    /** The same at the default target delay, which the model's queueing curve reaches at a utilization of 4/7. */
-    private static final double DEFAULT_NODE_CAPACITY = 3.7;
 
     private static final double MAX_BUSY_SHARE = 0.001;
     private static final double MAX_LATENCY_RATIO = 1.5;
@@ -52,34 +45,46 @@ class ClusterAdmissionTest {
 
     @ParameterizedTest
     @CsvSource({"3, 2", "3, 10", "6, 10", "60, 2"})
-    void defaultTargetsKeepThroughputAndBoundLatencyUnderOverload(int nodeCount, int load) {
-        SimulatedCluster cluster = createUniformCluster(AdmissionTargets.DEFAULT, nodeCount);
+    void keepsThroughputAndBoundsLatencyUnderOverloadAtAnySize(int nodeCount, int load) {
+        SimulatedClient client = createUniformCluster(nodeCount).offerLoad(60, load * nodeCount * NODE_CAPACITY);
 
-        SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
-
-        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * nodeCount * DEFAULT_NODE_CAPACITY);
+        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * nodeCount * NODE_CAPACITY);
         assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 2", "3, 10", "6, 10", "60, 2"})
-    void longerTargetDelayTradesLatencyForThroughput(int nodeCount, int load) {
-        SimulatedCluster cluster = createUniformCluster(new AdmissionTargets(0.9, Duration.ofMillis(20)), nodeCount);
+    @Test
+    void refusesNothingAtThreeQuartersOfTheCapacityOfMachinesWithJitterAndPauses() {
+        SimulatedCluster cluster = createSixtyNodes(1);
+        cluster.nodes.forEach(node -> {
+            node.jitterSeconds = 0.006;
+            node.meanPauseIntervalSeconds = 3;
+        });
+        cluster.offerLoad(10, 0.25 * CAPACITY);
+        cluster.offerLoad(20, 0.75 * CAPACITY);
 
-        SimulatedClient client = cluster.offerLoad(60, load * nodeCount * NODE_CAPACITY);
-
-        assertThat(client.getAcceptedRate()).isGreaterThan(nodeCount * NODE_CAPACITY);
-        assertThat(client.getP99LatencyRatio()).isLessThan(2);
+        assertThat(cluster.offerLoad(60, 0.75 * CAPACITY).getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
     }
 
     @Test
-    void keepsThroughputWhenJitterAloneExceedsTheTargetDelay() {
-        SimulatedCluster cluster = new SimulatedCluster(AdmissionTargets.DEFAULT, 1, 1, 1, 1, 1, 1);
-        cluster.nodes.forEach(node -> node.jitterSeconds = 2 * AdmissionTargets.DEFAULT.getDelaySeconds());
+    void keepsThroughputWhenJitterAloneReachesTheTargetDelay() {
+        SimulatedCluster cluster = createUniformCluster(6);
+        cluster.nodes.forEach(node -> node.jitterSeconds = WorkWindow.TARGET_DELAY_SECONDS);
 
         SimulatedClient client = cluster.offerLoad(60, 10 * 6 * NODE_CAPACITY);
 
-        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * 6 * DEFAULT_NODE_CAPACITY);
+        assertThat(client.getAcceptedRate()).isGreaterThan(0.75 * 6 * NODE_CAPACITY);
+    }
+
+    @Test
+    void regainsItsCapacityWithinHalfAMinuteOfALongDisturbance() {
+        SimulatedCluster cluster = createSixtyNodes(1);
+        cluster.nodes.forEach(node -> node.jitterSeconds = 0.2);
+        cluster.offerLoad(60, 2 * CAPACITY);
+        cluster.nodes.forEach(node -> node.jitterSeconds = 0);
+
+        cluster.offerLoad(30, 2 * CAPACITY);
+
+        assertThat(cluster.offerLoad(10, 2 * CAPACITY).getAcceptedRate()).isGreaterThan(0.9 * CAPACITY);
     }
 
     @ParameterizedTest
@@ -113,18 +118,28 @@ class ClusterAdmissionTest {
     }
 
     @Test
-    void obeysASaturatedOwnerWhateverTheTargetsAre() {
-        SimulatedCluster cluster = new SimulatedCluster(
-                new AdmissionTargets(1, Duration.ofSeconds(1)),
-                IntStream.range(0, 60)
-                        .mapToDouble(index -> index < 59 ? 1 : 0.3)
-                        .toArray());
+    void boundsTheQueueOfASaturatedOwner() {
+        SimulatedCluster cluster = new SimulatedCluster(IntStream.range(0, 60)
+                .mapToDouble(index -> index < 59 ? 1 : 0.3)
+                .toArray());
         cluster.offerLoad(20, CAPACITY);
 
         for (int second = 0; second < 40; second++) {
             assertThat(cluster.offerLoad(1, CAPACITY).acceptedCount).isPositive();
             assertThat(cluster.nodes.get(59).delaySeconds).isLessThan(0.75);
         }
+    }
+
+    @Test
+    void keepsItsCapacityBesideOneNodeAtHalfSpeed() {
+        SimulatedCluster cluster = createUniformCluster(60);
+        cluster.nodes.get(0).speed = 0.5;
+        cluster.offerLoad(20, 0.9 * CAPACITY);
+
+        SimulatedClient client = cluster.offerLoad(60, 0.9 * CAPACITY);
+
+        assertThat(client.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
+        assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
     }
 
     @Test
@@ -138,7 +153,7 @@ class ClusterAdmissionTest {
 
     @Test
     void refusesAtMostOneInAThousandAtThreeQuartersOfTheCapacityOfSixNodes() {
-        SimulatedCluster cluster = new SimulatedCluster(TARGETS, 1, 1, 1, 1, 1, 1);
+        SimulatedCluster cluster = new SimulatedCluster(1, 1, 1, 1, 1, 1);
 
         SimulatedClient client = cluster.offerLoad(600, 0.75 * 6 * NODE_CAPACITY);
 
@@ -147,7 +162,7 @@ class ClusterAdmissionTest {
 
     @Test
     void limitsASimultaneousBurstAtOneNodeToAFewSecondsOfWork() {
-        SimulatedCluster cluster = new SimulatedCluster(TARGETS, 1);
+        SimulatedCluster cluster = new SimulatedCluster(1);
         cluster.runClients(60);
         SimulatedClient client = new SimulatedClient(null, 0);
 
@@ -167,7 +182,7 @@ class ClusterAdmissionTest {
 
         assertThat(others.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
         assertThat(others.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
-        assertThat(greedy.getAcceptedRate()).isBetween(0.2 * CAPACITY, 0.35 * CAPACITY);
+        assertThat(greedy.getAcceptedRate()).isBetween(0.2 * CAPACITY, 0.4 * CAPACITY);
     }
 
     @Test
@@ -186,15 +201,13 @@ class ClusterAdmissionTest {
 
     /** The speeds fall from 1.25 to 0.75 times {@code meanSpeed}; the last machine has half the speed of the first. */
     private static SimulatedCluster createSixtyNodes(double meanSpeed) {
-        return new SimulatedCluster(
-                TARGETS,
-                IntStream.range(0, 60)
-                        .mapToDouble(index -> meanSpeed * (index < 59 ? 1.25 - index / 116.0 : 0.625))
-                        .toArray());
+        return new SimulatedCluster(IntStream.range(0, 60)
+                .mapToDouble(index -> meanSpeed * (index < 59 ? 1.25 - index / 116.0 : 0.625))
+                .toArray());
     }
 
-    private static SimulatedCluster createUniformCluster(AdmissionTargets targets, int nodeCount) {
+    private static SimulatedCluster createUniformCluster(int nodeCount) {
         return new SimulatedCluster(
-                targets, DoubleStream.generate(() -> 1).limit(nodeCount).toArray());
+                DoubleStream.generate(() -> 1).limit(nodeCount).toArray());
     }
 }

@@ -8,9 +8,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DelayFilterTest {
     @ParameterizedTest
-    @CsvSource({"1, 5, 0.0033", "3, 0.024, 0.008", "9, 0.5, 0.5"})
-    void clipsAPauseButNeitherBurstsNorALastingQueue(int sampleCount, double sampleSeconds, double expectedSeconds) {
-        DelayFilter filter = new DelayFilter(0.01);
+    @CsvSource({"3, 5, 0", "5, 0.07, 0.02", "10, 0.5, 0.5"})
+    void ignoresAPauseButNotALastingQueue(int sampleCount, double sampleSeconds, double expectedSeconds) {
+        DelayFilter filter = new DelayFilter();
 
         for (int index = 0; index < sampleCount; index++) {
             filter.addSample(sampleSeconds);

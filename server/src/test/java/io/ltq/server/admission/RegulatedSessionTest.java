@@ -107,7 +107,7 @@ class RegulatedSessionTest {
         };
         return new RegulatedSession(
                 countingSession,
-                urlCount -> urlCount > WorkBacklog.MAX_NORMAL_WORK,
+                urlCount -> urlCount > Ticket.MAX_ORDINARY_WORK,
                 throttle,
                 overloadClock,
                 () -> nowNanos);

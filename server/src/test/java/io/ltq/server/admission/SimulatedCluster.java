@@ -15,13 +15,11 @@ final class SimulatedCluster {
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<List<SimulatedNode>> peersByNodeIndex = new ArrayList<>();
-    private final PeerSelector peerSelector;
 
     /** Creates one node per relative speed, and warms them up at a low rate. */
-    SimulatedCluster(AdmissionTargets targets, double... speeds) {
-        peerSelector = new PeerSelector(targets);
+    SimulatedCluster(double... speeds) {
         for (double speed : speeds) {
-            nodes.add(new SimulatedNode(speed, targets, random));
+            nodes.add(new SimulatedNode(speed, random));
         }
         nodes.forEach(node ->
                 peersByNodeIndex.add(nodes.stream().filter(peer -> peer != node).toList()));
@@ -53,8 +51,8 @@ final class SimulatedCluster {
                 new Submission(user, templateHash, QueryRequest.DEFAULT_MAX_DOCUMENTS, QueryRequest.DEFAULT_TIMEOUT_MS);
         int receiverIndex = random.nextInt(nodes.size());
         SimulatedNode receiver = nodes.get(receiverIndex);
-        SimulatedNode peer = peerSelector.selectPeer(
-                receiver.policy, submission, peersByNodeIndex.get(receiverIndex), node -> node.receivedReport, random);
+        SimulatedNode peer = receiver.policy.selectPeer(
+                submission, peersByNodeIndex.get(receiverIndex), node -> node.receivedReport, random);
         boolean accepted = (peer != null && peer.submitQuery(client, submission, documentCount))
                 || receiver.submitQuery(client, submission, documentCount);
         client.submittedCount++;

@@ -18,7 +18,6 @@ final class SimulatedNode {
     private static final double OWNER_SECONDS_PER_DOCUMENT = 30e-6;
     private static final double TASK_SECONDS = 0.003;
     private static final double PAUSE_SECONDS = 0.13;
-    private static final double MEAN_PAUSE_INTERVAL_SECONDS = 10;
 
     /** How often per second of its schedule a query waits for its executor, and as often for an owner. */
     private static final int WAITS_PER_SECOND = 6;
@@ -31,27 +30,31 @@ final class SimulatedNode {
     /** The part of the delay that does not depend on the load. */
     double jitterSeconds;
 
+    double speed;
+    double meanPauseIntervalSeconds = 10;
     double delaySeconds;
     int acceptedCount;
 
-    private final double speed;
+    private final DelayFilter delayFilter = new DelayFilter();
     private final RandomGenerator random;
     private final List<SimulatedQuery> queries = new ArrayList<>();
     private LoadReport sentReport;
     private double unprocessedSeconds;
     private int stepCount;
 
-    SimulatedNode(double speed, AdmissionTargets targets, RandomGenerator random) {
+    SimulatedNode(double speed, RandomGenerator random) {
         this.speed = speed;
         this.random = random;
-        policy = new AdmissionPolicy(CORE_COUNT, targets);
+        policy = new AdmissionPolicy(CORE_COUNT, 2, 1);
         sentReport = policy.createReport();
         receivedReport = sentReport;
         stepCount = random.nextInt(2);
     }
 
     boolean submitQuery(SimulatedClient client, Submission submission, int documentCount) {
-        Ticket ticket = policy.isAwaitingEstimate(submission) ? null : policy.tryAdmitQuery(submission);
+        Ticket ticket = policy.isAwaitingEstimate(submission) || policy.findRefusal(submission) != null
+                ? null
+                : policy.admitQuery(submission);
         acceptedCount += ticket != null ? 1 : 0;
         return ticket != null && queries.add(new SimulatedQuery(client, ticket, documentCount));
     }
@@ -80,14 +83,16 @@ final class SimulatedNode {
         double cpuSeconds = OVERHEAD_CORES * STEP_SECONDS
                 + EXECUTOR_SECONDS_PER_DOCUMENT * executedCount / speed
                 + OWNER_SECONDS_PER_DOCUMENT * ownedCount / speed;
-        boolean isPaused = random.nextDouble() < STEP_SECONDS / MEAN_PAUSE_INTERVAL_SECONDS;
+        boolean isPaused = random.nextDouble() < STEP_SECONDS / meanPauseIntervalSeconds;
         double demandSeconds = unprocessedSeconds + cpuSeconds / CORE_COUNT + (isPaused ? PAUSE_SECONDS : 0);
         double utilization = Math.min(1, demandSeconds / STEP_SECONDS);
         unprocessedSeconds = Math.max(0, demandSeconds - STEP_SECONDS);
         delaySeconds = jitterSeconds
                 + unprocessedSeconds
                 + random.nextDouble(0.5, 1.5) * TASK_SECONDS * utilization / Math.max(0.1, 1 - utilization);
-        policy.recordSample(new LoadSample(STEP_SECONDS, utilization, delaySeconds, 0), peerReports);
+        delayFilter.addSample(delaySeconds);
+        policy.recordSample(
+                new LoadSample(STEP_SECONDS, utilization, delayFilter.getDelaySeconds(), 0, 0), peerReports);
         receivedReport = sentReport;
         if (stepCount++ % 2 == 0) {
             sentReport = policy.createReport();

@@ -38,7 +38,7 @@ final class SimulatedQuery {
     /** Returns the documents per second that this query would fetch now without the throttle; 0 if it is exempt. */
     double getThrottledDemand() {
         boolean isFetching = scheduleSeconds >= FIRST_RESPONSE_SECONDS && scheduleSeconds < LAST_RESPONSE_SECONDS;
-        return isFetching && documentCount > WorkBacklog.MAX_NORMAL_WORK
+        return isFetching && documentCount > Ticket.MAX_ORDINARY_WORK
                 ? documentCount / (LAST_RESPONSE_SECONDS - FIRST_RESPONSE_SECONDS)
                 : 0;
     }
@@ -46,7 +46,7 @@ final class SimulatedQuery {
     QueryUsage getUsage() {
         int fetchedCount = (int) getFetchedCount();
         int knownCount = (int) Math.pow(documentCount, Math.min(1, scheduleSeconds / DISCOVERY_SECONDS));
-        return new QueryUsage(fetchedCount, Math.max(0, knownCount - fetchedCount), 0, 0, false);
+        return new QueryUsage(fetchedCount, Math.max(0, knownCount - fetchedCount), 0, 0);
     }
 
     boolean hasEnded() {

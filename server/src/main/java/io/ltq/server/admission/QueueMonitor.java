@@ -1,0 +1,128 @@
+package io.ltq.server.admission;
+
+import io.ltq.cluster.peer.transport.PeerLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+
+/** Measures the standing delay of each queue in which this node's work waits, and places new queries by it. Thread-safe. */
+final class QueueMonitor {
+    /** The length of a slice. Smaller differences between query loops are noise. */
+    private static final double BASE_DELAY_SECONDS = 0.001;
+
+    /** The delay that stands for a connection backlog, whose length is not measured. It makes the node refuse. */
+    private static final double CONNECTION_BACKLOG_SECONDS = 2 * AdmissionPolicy.MAX_DELAY_SECONDS;
+
+    private record Queue(DoubleSupplier sampler, DelayFilter filter) {}
+
+    private static final class QueryLoop {
+        private final ScheduledExecutorService executor;
+        private final ExecutorProbe probe;
+        private final DelayFilter delay = new DelayFilter();
+
+        /** Decays with {@link AdmissionPolicy#FLIGHT_SECONDS}. The delay does not show these queries yet. */
+        private double recentQueryCount;
+
+        private QueryLoop(ScheduledExecutorService executor, ExecutorProbe probe) {
+            this.executor = executor;
+            this.probe = probe;
+        }
+
+        private double sampleDelaySeconds() {
+            double seconds = probe.sampleDelaySeconds();
+            delay.addSample(seconds);
+            return seconds;
+        }
+    }
+
+    private final List<ExecutorProbe> probes = new ArrayList<>();
+    private final List<QueryLoop> queryLoops;
+    private final Map<String, Queue> queues = new LinkedHashMap<>();
+    private final LongSupplier nanoClock;
+
+    /** {@code documentRate} returns the documents per second that this node's queries may fetch. */
+    QueueMonitor(LoadSources sources, DoubleSupplier documentRate, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        queryLoops = sources.queryLoops().stream()
+                .map(loop -> new QueryLoop(loop, createProbe(loop)))
+                .toList();
+        addMeanQueue(
+                "query_loops",
+                queryLoops.stream()
+                        .<DoubleSupplier>map(loop -> loop::sampleDelaySeconds)
+                        .toList());
+        sources.executors()
+                .forEach((name, executors) -> addMeanQueue(
+                        name,
+                        executors.stream()
+                                .<DoubleSupplier>map(executor -> createProbe(executor)::sampleDelaySeconds)
+                                .toList()));
+        addQueue(
+                "peers",
+                () -> sources.peerLoads().get().values().stream()
+                                .mapToLong(PeerLoad::queueingDelayNanos)
+                                .average()
+                                .orElse(0)
+                        / 1e9);
+        addQueue("owners", () -> (double) sources.queuedRequestCount().getAsLong() / documentRate.getAsDouble());
+        addQueue("connections", () -> sources.hasConnectionBacklog().getAsBoolean() ? CONNECTION_BACKLOG_SECONDS : 0);
+    }
+
+    void submitProbes() {
+        probes.forEach(ExecutorProbe::submitProbe);
+    }
+
+    /** Samples every queue, and returns the longest standing delay. */
+    synchronized double sampleQueues(double intervalSeconds) {
+        double maxDelaySeconds = 0;
+        for (Queue queue : queues.values()) {
+            queue.filter().addSample(queue.sampler().getAsDouble());
+            maxDelaySeconds = Math.max(maxDelaySeconds, queue.filter().getDelaySeconds());
+        }
+        queryLoops.forEach(
+                loop -> loop.recentQueryCount *= Math.exp(-intervalSeconds / AdmissionPolicy.FLIGHT_SECONDS));
+        return maxDelaySeconds;
+    }
+
+    synchronized ScheduledExecutorService selectEventLoop() {
+        QueryLoop selected = Collections.min(
+                queryLoops,
+                Comparator.comparingDouble(
+                        loop -> (1 + loop.recentQueryCount) * (BASE_DELAY_SECONDS + loop.delay.getDelaySeconds())));
+        selected.recentQueryCount++;
+        return selected.executor;
+    }
+
+    /** Returns the standing delay, in seconds, by the name of each queue. */
+    Map<String, DoubleSupplier> getDelays() {
+        Map<String, DoubleSupplier> delays = new LinkedHashMap<>();
+        queues.forEach((name, queue) -> delays.put(name, queue.filter()::getDelaySeconds));
+        return delays;
+    }
+
+    private ExecutorProbe createProbe(Executor executor) {
+        ExecutorProbe probe = new ExecutorProbe(executor, nanoClock);
+        probes.add(probe);
+        return probe;
+    }
+
+    private void addMeanQueue(String name, List<DoubleSupplier> samplers) {
+        addQueue(
+                name,
+                () -> samplers.stream()
+                        .mapToDouble(DoubleSupplier::getAsDouble)
+                        .average()
+                        .orElse(0));
+    }
+
+    private void addQueue(String name, DoubleSupplier sampler) {
+        queues.put(name, new Queue(sampler, new DelayFilter()));
+    }
+}

@@ -1,0 +1,103 @@
+package io.ltq.server.admission;
+
+/**
+ * The work, in documents, that the cluster may have in flight per node. Every query loads every node as an owner, so all
+ * nodes adapt it to the same signal: the mean standing delay of the cluster, less its baseline.
+ *
+ * <p>Invariants: below {@link #TARGET_DELAY_SECONDS} the size grows whenever the window limits admission, so it cannot
+ * settle at a low rate without a standing queue. It grows only then, so it stays near a load that the cluster has
+ * carried. Not thread-safe. The constants come from journal/admission.md.
+ */
+final class WorkWindow {
+    /** The delay above the baseline. A first result waits in a dozen queues, whose peaks are twice this, and may be 250 ms late. */
+    static final double TARGET_DELAY_SECONDS = 0.009;
+
+    /** Delay at a lower utilization is the machines' baseline, such as the host's scheduling, which refusals do not remove. */
+    private static final double MAX_BASELINE_UTILIZATION = 0.5;
+
+    private static final double MAX_BASELINE_SECONDS = 0.012;
+
+    /** Every query waits for the slowest owner, whose queue hardly shows in the mean of a large cluster. */
+    private static final double MAX_NODE_DELAY_SECONDS = 0.15;
+
+    /** What a JVM can carry before it has compiled its hot paths. */
+    private static final double INITIAL_SIZE_PER_CORE = 10_000;
+
+    private static final double MIN_SIZE_PER_CORE = 3_000;
+
+    /** About the fill at which admission limits the rate of homepages; see {@link AdmissionPolicy#REFILL_SECONDS}. */
+    private static final double LIMITING_FILL = 0.7;
+
+    /** While nothing waits, the window grows from this much below {@link #LIMITING_FILL}, ahead of a rising load. */
+    private static final double MAX_RESERVED_FILL = 0.25;
+
+    /** Work becomes load a second or two after its admission, so faster changes overshoot. */
+    private static final double MAX_GROWTH_PER_SECOND = 0.1;
+
+    private static final double MAX_DECREASE_PER_SECOND = 0.4;
+
+    /** An unused window returns to its initial size, since caches and connections expire. */
+    private static final double DECAY_PER_SECOND = 0.01;
+
+    /** Growth resumes over this time after a decrease, so that a cluster with bursty queues seldom has one. */
+    private static final double RECOVERY_SECONDS = 10;
+
+    /** A node that joins, or has missed reports, adopts the others' size within about this time. */
+    private static final double CONVERGENCE_SECONDS = 3;
+
+    private final double initialSize;
+    private final double minSize;
+    private final double maxUtilization;
+    private final MovingAverage baselineSeconds = new MovingAverage(CONVERGENCE_SECONDS, 0);
+    private double size;
+    private double delayLoad;
+    private double secondsSinceDecrease = RECOVERY_SECONDS;
+
+    /** Above {@code maxUtilization} of the CPU, the window falls although nothing waits. */
+    WorkWindow(int coreCount, double maxUtilization) {
+        initialSize = INITIAL_SIZE_PER_CORE * coreCount;
+        minSize = MIN_SIZE_PER_CORE * coreCount;
+        this.maxUtilization = maxUtilization;
+        size = initialSize;
+    }
+
+    /** Adapts the size to the {@code cluster}'s mean report, and to the delay of its slowest node. */
+    void recordLoad(double intervalSeconds, LoadReport cluster, double maxDelaySeconds) {
+        if (cluster.utilization() < MAX_BASELINE_UTILIZATION || cluster.delaySeconds() < baselineSeconds.getMean()) {
+            baselineSeconds.addSample(Math.min(cluster.delaySeconds(), MAX_BASELINE_SECONDS), intervalSeconds);
+        }
+        delayLoad = Math.max(
+                (cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS,
+                maxDelaySeconds / MAX_NODE_DELAY_SECONDS);
+        double load = Math.max(delayLoad, cluster.utilization() / maxUtilization);
+        secondsSinceDecrease = load > 1 ? 0 : secondsSinceDecrease + intervalSeconds;
+        // Short queries are limited by their rate while little of their work is in flight.
+        double fill = Math.max(
+                cluster.background().work() / size, cluster.background().pressure());
+        double changePerSecond = -DECAY_PER_SECOND;
+        if (load > 1) {
+            changePerSecond = -MAX_DECREASE_PER_SECOND * (1 - 1 / load);
+        } else if (size < initialSize) {
+            changePerSecond = MAX_GROWTH_PER_SECOND * (1 - delayLoad);
+        } else if (fill > LIMITING_FILL - MAX_RESERVED_FILL * (1 - delayLoad)) {
+            changePerSecond = MAX_GROWTH_PER_SECOND * getHeadroom();
+        }
+        size += (cluster.windowSize() - size) * Math.min(1, intervalSeconds / CONVERGENCE_SECONDS);
+        // A pause of this process makes one interval long, and says nothing about the rest of it.
+        size = Math.max(minSize, size * Math.exp(changePerSecond * Math.min(1, intervalSeconds)));
+    }
+
+    /** Returns the delay at which the size stops growing. */
+    double getTargetDelaySeconds() {
+        return baselineSeconds.getMean() + TARGET_DELAY_SECONDS;
+    }
+
+    double getSize() {
+        return size;
+    }
+
+    /** Returns 1 if no work waits and none has lately, and 0 at the target delay. */
+    double getHeadroom() {
+        return Math.max(0, 1 - delayLoad) * Math.min(1, secondsSinceDecrease / RECOVERY_SECONDS);
+    }
+}

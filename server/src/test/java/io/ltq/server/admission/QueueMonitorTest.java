@@ -1,0 +1,101 @@
+package io.ltq.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class QueueMonitorTest {
+    /** Runs its tasks only on request, and so starts no thread. */
+    private static final class ManualLoop extends ScheduledThreadPoolExecutor {
+        private final List<Runnable> tasks = new ArrayList<>();
+
+        ManualLoop() {
+            super(0);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        void runTasks() {
+            tasks.forEach(Runnable::run);
+            tasks.clear();
+        }
+    }
+
+    private final List<ManualLoop> loops =
+            Stream.generate(ManualLoop::new).limit(4).toList();
+    private long nowNanos;
+    private final ManualLoop parsers = new ManualLoop();
+    private boolean hasConnectionBacklog;
+    private final QueueMonitor monitor = new QueueMonitor(
+            new LoadSources(
+                    loops,
+                    Map.of("parsers", List.of(parsers)),
+                    Map::of,
+                    () -> 0,
+                    () -> hasConnectionBacklog,
+                    () -> 0,
+                    () -> 0),
+            () -> 1,
+            () -> nowNanos);
+
+    @Test
+    void startsSimultaneousQueriesOnDifferentLoops() {
+        assertThat(selectLoops(4)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void avoidsALoopWhoseTasksWait() {
+        for (int sample = 0; sample < 10; sample++) {
+            probeAllAndStall(loops.get(0), 20);
+            loops.get(0).runTasks();
+            monitor.sampleQueues(0.1);
+        }
+
+        assertThat(monitor.getDelays().get("query_loops").getAsDouble()).isCloseTo(0.005, within(1e-9));
+        assertThat(selectLoops(9)).doesNotContain(loops.get(0));
+    }
+
+    @Test
+    void reportsAPoolThatRunsNoProbeAlthoughTheLoopsAreIdle() {
+        for (int sample = 0; sample < 9; sample++) {
+            probeAllAndStall(parsers, 100);
+            monitor.sampleQueues(0.1);
+        }
+        probeAllAndStall(parsers, 100);
+
+        assertThat(monitor.sampleQueues(0.1)).isCloseTo(0.4, within(1e-9));
+        assertThat(parsers.tasks).hasSize(1);
+    }
+
+    @Test
+    void reportsAWidespreadConnectionBacklogAsAnOverload() {
+        hasConnectionBacklog = true;
+        IntStream.range(0, 8).forEach(sample -> monitor.sampleQueues(0.1));
+
+        assertThat(monitor.sampleQueues(0.1)).isGreaterThan(AdmissionPolicy.MAX_DELAY_SECONDS);
+    }
+
+    private void probeAllAndStall(ManualLoop stalled, int stallMillis) {
+        monitor.submitProbes();
+        Stream.concat(loops.stream(), Stream.of(parsers))
+                .filter(loop -> !loop.equals(stalled))
+                .forEach(ManualLoop::runTasks);
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(stallMillis);
+    }
+
+    private List<ScheduledExecutorService> selectLoops(int queryCount) {
+        return Stream.generate(monitor::selectEventLoop).limit(queryCount).toList();
+    }
+}
