@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
@@ -238,6 +239,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         Transfer transfer = streams.removeTransfer(streamId);
         if (transfer != null) {
             liveness.recordAnswer(transfer, client.clock.getNanos());
+            // A node:http2 session never regains the memory of cancelled responses, and then rejects every stream this
+            // way.
+            draining |= errorCode == Http2Error.ENHANCE_YOUR_CALM.code();
             failures.failByReset(transfer, errorCode);
             reportState();
         }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose failure the end of an HTTP/2 stream or connection is, and what the origin's {@link ServerLimits} learn from it. A
- * request is held responsible only where it was alone on its connection. Confined to the connection's event loop.
+ * request is held responsible only where it was the first and only one on its connection. Confined to the connection's event loop.
  */
 final class Http2Failures {
     private final ServerLimits limits;
@@ -91,6 +91,8 @@ final class Http2Failures {
             transfer.failTransfer(new Failure(Failure.Kind.INTERRUPTED, failure.detail()));
         } else if (transfer.hasHead()) {
             transfer.failTransfer(failure);
+        } else if (transfer.streamId > 1) {
+            transfer.failTransfer(new Failure(Failure.Kind.STALE_CONNECTION, failure.detail()));
         } else {
             transfer.failTransfer(RequestSize.createRejection(transfer.exchange, 0, failure.detail()));
             limits.recordRejectedSize(transfer.exchange);

@@ -73,6 +73,9 @@ final class OriginPool {
     }
 
     void addExchange(Exchange exchange) {
+        if (multiplexed && exchange.requiresNewConnection() && tryMoveExchange(exchange)) {
+            return;
+        }
         if (!hasExchanges()) {
             backlogStartNanos = client.clock.getNanos();
         }

@@ -25,14 +25,19 @@ final class PathIdentity {
 
     private PathIdentity() {}
 
-    /** Returns whether the path of {@code url}, which is in normal form and has no query, is its own identity. */
-    static boolean isPlain(String url, int pathStart) {
+    /** Returns whether the first {@code segmentCount} segments of {@code url}, which is in normal form, are their own identity. */
+    static boolean isPlain(String url, int pathStart, int segmentCount) {
         char previous = 0;
-        for (int index = pathStart; index < url.length(); index++) {
+        int slashCount = 0;
+        for (int index = pathStart; index < url.length() && slashCount <= segmentCount; index++) {
             char character = url.charAt(index);
-            if (character == '%' || character == ';' || (character == '/' && (previous == '/' || previous == '.'))) {
+            if (character == '%'
+                    || character == ';'
+                    || character == '?'
+                    || (character == '/' && (previous == '/' || previous == '.'))) {
                 return false;
             }
+            slashCount += character == '/' ? 1 : 0;
             previous = character;
         }
         return previous != '.';

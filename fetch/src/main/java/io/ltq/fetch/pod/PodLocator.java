@@ -1,7 +1,5 @@
 package io.ltq.fetch.pod;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -10,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
@@ -19,23 +16,6 @@ public final class PodLocator {
 
     private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
 
-    /** The pod that a thread located last. Links come in runs of one pod, which then share one lookup and one location. */
-    private static final class RecentPod {
-        @Nullable
-        PodLocator locator;
-        /** In normal form, with a trailing slash. */
-        String root = "";
-
-        @Nullable
-        PodLocation location;
-
-        boolean contains(PodLocator currentLocator, String url) {
-            return currentLocator.equals(locator) && url.startsWith(root);
-        }
-    }
-
-    private static final ThreadLocal<RecentPod> RECENT_POD = ThreadLocal.withInitial(RecentPod::new);
-
     private final FetchPolicy policy;
     private final OriginSet allowedOrigins;
     private final OriginSet bearerOrigins;
@@ -43,6 +23,7 @@ public final class PodLocator {
     private final OriginSet http2Origins;
     private final Map<String, NamedOrigin> namedOrigins = new HashMap<>();
     private final List<UrlPattern> wildcardHostPatterns;
+    private final int maxPatternDepth;
 
     private PodLocator(FetchPolicy policy) {
         this.policy = policy;
@@ -55,6 +36,7 @@ public final class PodLocator {
                 .map(text -> UrlPattern.parse(text, "--pod-pattern"))
                 .sorted(Comparator.comparingInt(pattern -> -pattern.getDepth()))
                 .toList();
+        maxPatternDepth = patterns.isEmpty() ? 0 : patterns.get(0).getDepth();
         wildcardHostPatterns =
                 patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
         // Only the paths of a named origin's patterns are matched. Sharing equal ones saves cache misses.
@@ -92,40 +74,23 @@ public final class PodLocator {
 
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
     public int getShard(String iri) {
-        RecentPod recent = RECENT_POD.get();
-        if (recent.contains(this, iri) && UrlNormalizer.isNormalPath(iri, recent.root.length() - 1)) {
-            return requireNonNull(recent.location).shard();
-        }
         DocumentUrl url = DocumentUrl.parse(iri);
         return url == null ? 0 : locatePod(url).shard();
     }
 
     public PodLocation locatePod(DocumentUrl url) {
-        RecentPod recent = RECENT_POD.get();
-        if (recent.contains(this, url.text())) {
-            return requireNonNull(recent.location);
-        }
         String origin = url.getOrigin();
         NamedOrigin named = namedOrigins.get(origin);
         OriginRules rules = named == null ? createRules(origin, false) : named.rules();
         int originIndex = named == null ? -1 : named.index();
-        String identityForm = toIdentityForm(url);
-        List<UrlPattern> patterns = named == null ? wildcardHostPatterns : named.patterns();
-        for (UrlPattern pattern : patterns) {
-            int end = pattern.matchPath(identityForm, url.pathStart());
+        // Only the part of the path that a pattern matches must be in identity form, and nearly always is.
+        String text =
+                PathIdentity.isPlain(url.text(), url.pathStart(), maxPatternDepth) ? url.text() : toIdentityForm(url);
+        for (UrlPattern pattern : named == null ? wildcardHostPatterns : named.patterns()) {
+            int end = pattern.matchPath(text, url.pathStart());
             if (end >= 0 && (named != null || pattern.matchesOrigin(origin))) {
-                String podKey = identityForm.substring(0, end).toLowerCase(Locale.ROOT);
-                PodLocation location =
-                        new PodLocation(podKey, computeShard(podKey, originIndex), rules, true, originIndex);
-                // No pattern may take a part of the pod for another, and the root must be spelled as its identity.
-                if (pattern.getDepth() == patterns.get(0).getDepth()
-                        && end < identityForm.length()
-                        && url.text().regionMatches(0, identityForm, 0, end + 1)) {
-                    recent.locator = this;
-                    recent.root = url.text().substring(0, end + 1);
-                    recent.location = location;
-                }
-                return location;
+                String podKey = text.substring(0, end).toLowerCase(Locale.ROOT);
+                return new PodLocation(podKey, computeShard(podKey, originIndex), rules, true, originIndex);
             }
         }
         return new PodLocation(origin, computeShard(origin, -1), rules, false, originIndex);
@@ -160,7 +125,7 @@ public final class PodLocator {
     /** Returns {@code url} without its query and with the path that {@link PathIdentity} gives it. */
     public static String toIdentityForm(DocumentUrl url) {
         String text = url.getTextWithoutQuery();
-        return PathIdentity.isPlain(text, url.pathStart())
+        return PathIdentity.isPlain(text, url.pathStart(), Integer.MAX_VALUE)
                 ? text
                 : url.getOrigin() + PathIdentity.toIdentityPath(text.substring(url.pathStart()));
     }

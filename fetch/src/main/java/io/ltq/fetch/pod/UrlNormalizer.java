@@ -103,8 +103,7 @@ final class UrlNormalizer {
         return port != 0 && port != Origin.HTTP_PORT && port != Origin.HTTPS_PORT;
     }
 
-    /** Returns whether {@code iri} is certainly in normal form from the slash at {@code start} on. */
-    static boolean isNormalPath(String iri, int start) {
+    private static boolean isNormalPath(String iri, int start) {
         char previous = 0;
         for (int index = start; index < iri.length(); index++) {
             char character = iri.charAt(index);

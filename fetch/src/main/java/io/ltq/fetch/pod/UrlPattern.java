@@ -91,7 +91,7 @@ final class UrlPattern {
         return index == candidate.length();
     }
 
-    /** Returns the end index of the match in {@code url}, which has no query, or -1 if the path does not match. */
+    /** Returns the end index of the match in {@code url}, which has no query within the pattern's depth, or -1 if the path does not match. */
     int matchPath(String url, int pathStart) {
         int index = pathStart;
         for (int patternIndex = 0; patternIndex < path.length(); patternIndex++) {

@@ -83,27 +83,16 @@ class UrlFuzzTest {
     }
 
     @Test
-    void locationIsIndependentOfEarlierUrls() {
+    void locationIsIndependentOfFastPath() {
         PodLocator locator = PodLocator.of(POLICY);
-        PodLocator reference = PodLocator.of(POLICY);
         checkSeeds(10_000, random -> {
             String origin =
                     pickElement(random, List.of("https://pods.test", "https://flat.test", "https://a.sub.test"));
-            String first = origin + RandomPaths.createPath(random);
-            String second = first.substring(0, random.nextInt(origin.length(), first.length() + 1))
-                    + RandomPaths.createPath(random);
-            DocumentUrl url = DocumentUrl.parse(second);
+            DocumentUrl url = DocumentUrl.parse(origin + RandomPaths.createPath(random));
             if (url != null) {
-                locator.getShard("https://flat.test/other/");
-                PodLocation expected = reference.locatePod(url);
-                locator.getShard(first);
-                assertThat(locator.getShard(second))
-                        .as("%s after %s", second, first)
-                        .isEqualTo(expected.shard());
-                locator.getShard(first);
-                assertThat(locator.locatePod(url))
-                        .as("%s after %s", second, first)
-                        .isEqualTo(expected);
+                DocumentUrl withEmptySegment =
+                        DocumentUrl.parse(origin + "/" + url.text().substring(url.pathStart()));
+                assertThat(locator.locatePod(url)).as(url.text()).isEqualTo(locator.locatePod(withEmptySegment));
             }
         });
     }

@@ -186,11 +186,13 @@ class WebServerInteropTest {
                 .start();
         try {
             assertThat(server.inputReader().readLine()).isEqualTo("listening");
+            // The limit is per connection, and the engine has a connection per processor.
+            int count = Math.max(500, 120 * Runtime.getRuntime().availableProcessors());
 
             assertThat(readEntries(submitQuery(createRequest(
-                            800,
-                            index -> plainOrigin + "/" + index / 4 + "/" + index + (index % 2 == 0 ? ".png" : "")))))
-                    .hasSize(800)
+                            count,
+                            index -> plainOrigin + "/" + index / 4 + "/" + index + (index % 5 == 0 ? "" : ".png")))))
+                    .hasSize(count)
                     .allSatisfy(entry -> assertThat(entry.outcome())
                             .as("%s", entry)
                             .isEqualTo(entry.url().endsWith(".png") ? Outcome.NOT_RDF : Outcome.READ));
