@@ -35,6 +35,7 @@ test("renders the demo's homepage in the server's order, and stores no token", a
   assert.equal(new URL(page.url()).hash, "");
   const expectedQuery = new URLSearchParams(new URL(cluster.consoleUrl).hash).get("query");
   assert.equal(await page.getByLabel("SPARQL query").inputValue(), expectedQuery);
+  assert.equal(await page.locator("#options summary").innerText(), "Options (rule demand)");
   await page.getByLabel("Example", { exact: true }).selectOption("Homepage, newest first");
   const manifestRequest = page.waitForRequest("**/manifest");
   await page.keyboard.press("Enter");

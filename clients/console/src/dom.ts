@@ -42,7 +42,7 @@ export function createBadge(severity: "neutral" | "success" | "warning" | "dange
 }
 
 /** Returns the children of a `dl`. */
-export function createDefinitions(values: Record<string, string | number>): HTMLElement[] {
+export function createDefinitions(values: Record<string, string | number | boolean>): HTMLElement[] {
   return Object.entries(values).map(([name, value]) =>
     createElement("div", "", createElement("dt", "", name), createElement("dd", "", String(value))),
   );

@@ -1,5 +1,8 @@
 const PLACEHOLDER_WEB_ID = "https://alice.example/profile#me";
 
+/** Reads only the documents that can change the answer. */
+export const EXAMPLE_RULE = "demand";
+
 const PREFIXES = `PREFIX sn: <https://social.example/ns#>
 PREFIX dc: <http://purl.org/dc/terms/>
 PREFIX foaf: <http://xmlns.com/foaf/0.1/>

@@ -121,7 +121,7 @@ function createCells(entry: ManifestEntry): HTMLElement[] {
 }
 
 function summarizeEntry(entry: ManifestEntry): string {
-  if ("reason" in entry) return entry.reason;
+  if ("reason" in entry && entry.reason) return entry.reason;
   if ("httpStatus" in entry) return `HTTP ${entry.httpStatus}`;
   return "access" in entry ? entry.access : "";
 }

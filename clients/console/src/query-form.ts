@@ -1,17 +1,19 @@
 import type { QueryRequest, Rule } from "@ltq/client";
 import { getElement } from "./dom.js";
-import { createExamples } from "./examples.js";
+import { createExamples, EXAMPLE_RULE } from "./examples.js";
 
 /** The editor with its examples, options and token. The token exists only as the value of its input. */
 export class QueryForm {
   readonly #form = getElement("query-form", HTMLFormElement);
   readonly #editor = getElement("query", HTMLTextAreaElement);
   readonly #tokenInput = getElement("token", HTMLInputElement);
+  readonly #ruleSelect = getElement("rule", HTMLSelectElement);
   readonly #exampleSelect = getElement("examples", HTMLSelectElement);
 
   constructor(onSubmit: (request: QueryRequest) => void) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
+    this.#ruleSelect.addEventListener("change", () => this.#setRule(this.#ruleSelect.value));
     this.#tokenInput.addEventListener("input", () => this.#loadExample());
     this.#editor.addEventListener("input", () => (this.#exampleSelect.value = ""));
     this.#form.addEventListener("submit", (event) => {
@@ -37,9 +39,18 @@ export class QueryForm {
     return this.#tokenInput.value.trim().replace(/^Bearer\s+/i, "");
   }
 
+  /** The rule stays in effect while the options are collapsed, so their summary names it. */
+  #setRule(rule: string): void {
+    this.#ruleSelect.value = rule;
+    this.#ruleSelect.selectedIndex = Math.max(0, this.#ruleSelect.selectedIndex);
+    getElement("rule-note", HTMLElement).textContent = this.#ruleSelect.value && `(rule ${this.#ruleSelect.value})`;
+  }
+
   #loadExample(): void {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
-    if (query) this.#editor.value = query;
+    if (!query) return;
+    this.#editor.value = query;
+    this.#setRule(EXAMPLE_RULE);
   }
 
   /** A link only fills in the form: it never runs a query with the user's token. */
@@ -51,6 +62,7 @@ export class QueryForm {
     const query = parameters.get("query");
     if (query) {
       this.#editor.value = query;
+      this.#setRule(parameters.get("rule") ?? "");
       this.#exampleSelect.value = "";
     }
     this.#loadExample();

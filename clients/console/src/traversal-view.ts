@@ -87,6 +87,9 @@ export class TraversalView {
       createElement("p", "inline-list", summary, ...reasonButtons),
       ...end.unreadSeeds.map((seed) => createNote("Seed not read: ", seed)),
       ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern)),
+      ...(end.incompletePatterns ?? []).map(({ pattern, documentCount }) =>
+        createNote(`Unread documents (${documentCount.toLocaleString()}) may hide matches of: `, pattern),
+      ),
     );
   }
 }

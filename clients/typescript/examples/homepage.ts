@@ -13,7 +13,7 @@ if (!servers || !queryFile || !tokenFile) {
 
 const client = new LtqClient({ servers: servers.split(","), getToken: () => readFile(tokenFile, "utf8") });
 const stream = client.streamQuery(
-  { query: await readFile(queryFile, "utf8") },
+  { query: await readFile(queryFile, "utf8"), reachability: { rule: "demand" } },
   { onRetry: (cause) => console.error(`Retrying: ${cause.message}`) },
 );
 

@@ -619,6 +619,7 @@ function createMeter(label, fraction) {
 
 // console/src/examples.ts
 var PLACEHOLDER_WEB_ID = "https://alice.example/profile#me";
+var EXAMPLE_RULE = "demand";
 var PREFIXES = `PREFIX sn: <https://social.example/ns#>
 PREFIX dc: <http://purl.org/dc/terms/>
 PREFIX foaf: <http://xmlns.com/foaf/0.1/>
@@ -684,10 +685,12 @@ var QueryForm = class {
   #form = getElement("query-form", HTMLFormElement);
   #editor = getElement("query", HTMLTextAreaElement);
   #tokenInput = getElement("token", HTMLInputElement);
+  #ruleSelect = getElement("rule", HTMLSelectElement);
   #exampleSelect = getElement("examples", HTMLSelectElement);
   constructor(onSubmit) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
+    this.#ruleSelect.addEventListener("change", () => this.#setRule(this.#ruleSelect.value));
     this.#tokenInput.addEventListener("input", () => this.#loadExample());
     this.#editor.addEventListener("input", () => this.#exampleSelect.value = "");
     this.#form.addEventListener("submit", (event) => {
@@ -709,9 +712,17 @@ var QueryForm = class {
   getToken() {
     return this.#tokenInput.value.trim().replace(/^Bearer\s+/i, "");
   }
+  /** The rule stays in effect while the options are collapsed, so their summary names it. */
+  #setRule(rule) {
+    this.#ruleSelect.value = rule;
+    this.#ruleSelect.selectedIndex = Math.max(0, this.#ruleSelect.selectedIndex);
+    getElement("rule-note", HTMLElement).textContent = this.#ruleSelect.value && `(rule ${this.#ruleSelect.value})`;
+  }
   #loadExample() {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
-    if (query) this.#editor.value = query;
+    if (!query) return;
+    this.#editor.value = query;
+    this.#setRule(EXAMPLE_RULE);
   }
   /** A link only fills in the form: it never runs a query with the user's token. */
   #consumeFragment() {
@@ -722,6 +733,7 @@ var QueryForm = class {
     const query = parameters.get("query");
     if (query) {
       this.#editor.value = query;
+      this.#setRule(parameters.get("rule") ?? "");
       this.#exampleSelect.value = "";
     }
     this.#loadExample();
@@ -932,7 +944,7 @@ function createCells(entry) {
   ];
 }
 function summarizeEntry(entry) {
-  if ("reason" in entry) return entry.reason;
+  if ("reason" in entry && entry.reason) return entry.reason;
   if ("httpStatus" in entry) return `HTTP ${entry.httpStatus}`;
   return "access" in entry ? entry.access : "";
 }
@@ -1222,7 +1234,10 @@ var TraversalView = class {
     this.#explanation.replaceChildren(
       createElement("p", "inline-list", summary, ...reasonButtons),
       ...end.unreadSeeds.map((seed) => createNote("Seed not read: ", seed)),
-      ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern))
+      ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern)),
+      ...(end.incompletePatterns ?? []).map(
+        ({ pattern, documentCount }) => createNote(`Unread documents (${documentCount.toLocaleString()}) may hide matches of: `, pattern)
+      )
     );
   }
 };

@@ -3,6 +3,8 @@ package io.ltq.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.Manifest;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.QueryRecorder;
@@ -104,8 +106,11 @@ final class DemoCommand implements Callable<Integer> {
         System.err.println("The homepage of " + homepage.seed() + ", as its rows are found:");
         EventPrinter printer = new EventPrinter(
                 new TablePrinter(System.out, true, Terminal.getWidth()), System.err, Terminal.isStandardError());
-        QueryRecord.Submission submission = new QueryRecord.Submission(
-                homepage.viewer(), homepage.shape(), System.currentTimeMillis(), homepage.toRequest());
+        QueryRequest request = QueryRequest.newBuilder(homepage.sparql())
+                .setReachability(Reachability.ofRule(Reachability.Rule.DEMAND))
+                .build();
+        QueryRecord.Submission submission =
+                new QueryRecord.Submission(homepage.viewer(), homepage.shape(), System.currentTimeMillis(), request);
         QueryRecord record = QueryRecorder.recordQuery(client, submission, true, printer::printEvent);
         Manifest manifest = record.manifest();
         if (manifest == null) {
@@ -126,10 +131,11 @@ final class DemoCommand implements Callable<Integer> {
         Path queryFile = Files.writeString(directory.resolve("homepage.rq"), homepage.sparql());
         Path tokenFile = Files.writeString(directory.resolve("homepage.token"), token);
         System.err.printf(
-                "%nWeb console, signed in as this user:%n  %s/#token=%s&query=%s%n",
+                "%nWeb console, signed in as this user:%n  %s/#token=%s&rule=demand&query=%s%n",
                 server, token, URLEncoder.encode(homepage.sparql(), UTF_8));
         System.err.printf(
-                "Command line:%n  ltq query --server %s --token-file %s --file %s%n", server, tokenFile, queryFile);
+                "Command line:%n  ltq query --server %s --token-file %s --rule demand --file %s%n",
+                server, tokenFile, queryFile);
         System.err.printf("  ltq cluster status --data-dir %s%nCtrl-C stops everything.%n", directory);
     }
 }

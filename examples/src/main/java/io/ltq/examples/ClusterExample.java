@@ -8,6 +8,7 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
 import io.ltq.api.RdfTerm;
+import io.ltq.api.Reachability;
 import io.ltq.api.RowPage;
 import io.ltq.api.client.LtqClient;
 import java.io.IOException;
@@ -28,8 +29,9 @@ public final class ClusterExample {
         if (arguments.length != 3) {
             throw new IllegalArgumentException("expected three arguments: SERVER_URL QUERY_FILE TOKEN_FILE");
         }
-        QueryRequest request =
-                QueryRequest.newBuilder(Files.readString(Path.of(arguments[1]))).build();
+        QueryRequest request = QueryRequest.newBuilder(Files.readString(Path.of(arguments[1])))
+                .setReachability(Reachability.ofRule(Reachability.Rule.DEMAND))
+                .build();
         String token = Files.readString(Path.of(arguments[2])).strip();
         LtqClient client = LtqClient.newBuilder(List.of(URI.create(arguments[0])))
                 .setTokenSupplier(() -> token)

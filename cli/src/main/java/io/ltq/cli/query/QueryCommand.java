@@ -41,7 +41,7 @@ import picocli.CommandLine.Option;
             "%nExamples:",
             "  ltq query 'SELECT * { <https://alice.example/profile/card#me> ?p ?o }'",
             "  ltq query --file posts.rq --rule solid --allow-origin http://localhost:3000",
-            "  ltq query --file homepage.rq --server http://127.0.0.1:8080 --token-file token --format csv > rows.csv"
+            "  ltq query --file homepage.rq --rule demand --server http://127.0.0.1:8080 --token-file token --format csv > rows.csv"
         })
 public final class QueryCommand implements Callable<Integer> {
     @Mixin

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,7 @@ final class ExamplePods implements AutoCloseable {
             @prefix sn: <https://social.example/ns#> .
             @prefix dc: <http://purl.org/dc/terms/> .
             @prefix foaf: <http://xmlns.com/foaf/0.1/> .
+            @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .
             @prefix ldp: <http://www.w3.org/ns/ldp#> .
             """;
 
@@ -68,6 +70,14 @@ final class ExamplePods implements AutoCloseable {
                         .formatted(number, number));
         addTriples("/" + user + "/posts/", "<> ldp:contains <" + number + "> .");
         addTriples("/" + user + "/profile", "<#me> sn:post <posts/" + number + "#it> .");
+    }
+
+    /** Adds a member to the container of {@code user}, which states its time of modification as Solid servers do. */
+    void addContainedPost(String user, int number, Instant modified) {
+        addTriples(
+                "/" + user + "/feed/",
+                "<> ldp:contains <%d> . <%d> dc:modified '%s'^^xsd:dateTime .".formatted(number, number, modified));
+        addTriples("/%s/feed/%d".formatted(user, number), "<> sn:text '%s %d' .".formatted(user, number));
     }
 
     private void serveDocument(HttpExchange exchange) throws IOException {

@@ -10,6 +10,7 @@ import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
+import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.api.RowPage;
@@ -17,12 +18,16 @@ import io.ltq.api.client.LtqClient;
 import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.TestCluster;
+import io.ltq.system.harness.PromiseAssertions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the examples of docs/examples.md and docs/java-api.md. */
 class ExamplesTest {
     private static final Path HOME = Path.of(System.getProperty("ltq.home"));
+    private static final Instant FEED_START = Instant.parse("2027-01-01T00:00:00Z");
 
     @TempDir
     private static Path directory;
@@ -97,6 +103,51 @@ class ExamplesTest {
     }
 
     @Test
+    void feedPagesAndRefreshesWithoutReadingOldPosts() throws IOException {
+        // Post N of every author has the same time, so a page ends among equal keys. The last author is blocked.
+        List<String> authors =
+                IntStream.rangeClosed(1, 8).mapToObj(index -> "author" + index).toList();
+        pods.addTriples("/erin/profile", "<#me> sn:blockList <blocks#it> .");
+        pods.addTriples("/erin/blocks", "<#it> sn:blocks </author8/profile#me> .");
+        for (String author : authors) {
+            pods.addTriples("/erin/profile", "<#me> sn:follows </" + author + "/profile#me> .");
+            pods.addTriples("/" + author + "/profile", "<#me> sn:posts <feed/> .");
+            IntStream.rangeClosed(1, 40)
+                    .forEach(number -> pods.addContainedPost(author, number, FEED_START.plusSeconds(number)));
+        }
+        List<String> expectedTexts = IntStream.iterate(40, number -> number > 0, number -> number - 1)
+                .boxed()
+                .flatMap(number -> authors.stream().limit(7).map(author -> author + " " + number))
+                .toList();
+
+        RowPage first = readFeed(createFeedRequest("erin", Instant.EPOCH, null), 42);
+        assertThat(listValues(first, "text")).isEqualTo(expectedTexts.subList(0, 20));
+
+        RowPage second =
+                readFeed(createFeedRequest("erin", Instant.EPOCH, first.rows().get(19)), 44);
+        assertThat(listValues(second, "text")).isEqualTo(expectedTexts.subList(20, 40));
+
+        pods.addContainedPost("author3", 41, FEED_START.plusSeconds(41));
+        Instant newest = Instant.parse(first.rows().get(0).get("modified").value());
+        RowPage refreshed = readFeed(createFeedRequest("erin", newest, null).setMaxAgeSeconds(0), 27);
+        assertThat(listValues(refreshed, "text"))
+                .startsWith("author3 41")
+                .endsWith("author7 40")
+                .hasSize(8);
+    }
+
+    @Test
+    void feedFailsWithoutItsBlockList() throws IOException {
+        pods.addTriples("/frank/profile", "<#me> sn:blockList <failing#it> ; sn:follows </bob/profile#me> .");
+
+        assertThat(PromiseAssertions.readEvents(client.submitQuery(
+                        createFeedRequest("frank", Instant.EPOCH, null).build())))
+                .last()
+                .asString()
+                .contains("REQUIRED_DOCUMENT_UNAVAILABLE", "/frank/failing");
+    }
+
+    @Test
     void wholePodQueryReadsThatPodOnly() throws IOException {
         String pod = pods.getOrigin() + "/bob/";
 
@@ -153,10 +204,42 @@ class ExamplesTest {
                         "PARTIAL with 3 rows", "Post 3", "Post 1", "Rows from index 20", "/carol/posts/1 HTTP_ERROR");
     }
 
+    /** {@code lastRow} is that of the previous page, or null. */
+    private static QueryRequest.Builder createFeedRequest(String user, Instant since, Map<String, RdfTerm> lastRow)
+            throws IOException {
+        return readRequest("feed.rq", user)
+                .setRequired("sn:blockList")
+                .setParameters(Map.of(
+                        "me", RdfTerm.ofIri(pods.getOrigin() + "/" + user + "/profile#me"),
+                        "since", createDateTime(since.toString()),
+                        "until", lastRow == null ? createDateTime("9999-01-01T00:00:00Z") : lastRow.get("modified"),
+                        "lastPost",
+                                RdfTerm.ofLiteral(
+                                        lastRow == null
+                                                ? ""
+                                                : lastRow.get("post").value(),
+                                        null,
+                                        null)));
+    }
+
+    private static RdfTerm createDateTime(String text) {
+        return RdfTerm.ofLiteral(text, "http://www.w3.org/2001/XMLSchema#dateTime", null);
+    }
+
+    private static RowPage readFeed(QueryRequest.Builder request, int maxUrlCount) {
+        String queryId = runQuery(request);
+        // How many are speculative depends on the order of the responses.
+        assertThat(client.getManifest(queryId).documents())
+                .filteredOn(entry -> !Boolean.TRUE.equals(entry.speculative()))
+                .hasSizeLessThanOrEqualTo(maxUrlCount);
+        return client.getRows(queryId, 0, 20);
+    }
+
     private static QueryRequest.Builder readRequest(String fileName, String user) throws IOException {
         String base = "BASE <" + pods.getOrigin() + "/" + user + "/profile>\n";
         return QueryRequest.newBuilder(
                         base + Files.readString(HOME.resolve("examples/queries").resolve(fileName)))
+                .setReachability(Reachability.ofRule(Reachability.Rule.DEMAND))
                 .setTimeoutMs(60_000)
                 .setFetchTimeoutMs(60_000);
     }
