@@ -1,0 +1,144 @@
+package io.ltq.system.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.ltq.api.Completeness;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.Reason;
+import io.ltq.bench.record.QueryRecord;
+import io.ltq.simulator.content.PodContent;
+import io.ltq.system.fixture.Deployment;
+import io.ltq.system.fixture.TestCluster;
+import io.ltq.system.harness.PromiseAssertions;
+import io.ltq.system.harness.Threads;
+import io.ltq.system.harness.UserQuery;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node with a heap of 768 MiB reads several times that much, from compressed bodies that arrive together. */
+@Tag("slow")
+class LargeDocumentTest {
+    private static final String JSON_LD = "application/ld+json";
+    private static final String NAMES_QUERY = "SELECT ?name { ?s <urn:name> ?name }";
+    private static final ExecutorService POD_THREADS = Executors.newCachedThreadPool();
+
+    private static HttpServer pods;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        pods = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+        pods.setExecutor(POD_THREADS);
+        pods.start();
+        cluster = TestCluster.start(
+                directory,
+                1,
+                List.of("--allowed-origins-only", "--allow-origin=" + getOrigin(), "--pod-pattern=" + getOrigin() + "/*/"));
+    }
+
+    @AfterAll
+    static void stopPods() {
+        pods.stop(0);
+        POD_THREADS.shutdownNow();
+    }
+
+    @Test
+    void refusesDocumentsOfEmptyObjectsWhileOtherQueriesComplete() throws IOException {
+        List<String> seeds = publishCopies(10, JSON_LD, "[" + "{},".repeat(7_000_000) + "{}]");
+        List<String> otherSeeds = publishCopies(200, JSON_LD, createJsonLd(200));
+
+        CompletableFuture<List<QueryRecord>> refused = CompletableFuture.supplyAsync(
+                () -> Threads.runConcurrently(4, index -> runQuery(seeds)), POD_THREADS);
+        do {
+            assertComplete(runQuery(otherSeeds), otherSeeds.size());
+        } while (!refused.isDone());
+
+        assertThat(PromiseAssertions.requireAcceptedQueries(refused.join()))
+                .allSatisfy(record -> assertThat(PromiseAssertions.getEnd(record).reasons())
+                        .isEqualTo(Map.of(Reason.TOO_LARGE, seeds.size())));
+    }
+
+    @Test
+    void readsJsonLdOfThirtyMegabytes() throws IOException {
+        assertComplete(runQuery(publishCopies(3, JSON_LD, createJsonLd(300_000))), 3);
+    }
+
+    @Test
+    void readsManyTurtleDocumentsOfTwoMegabytes() throws IOException {
+        String turtle = IntStream.range(0, 40_000)
+                .mapToObj(index -> "<#item-%d> <urn:text> 'the text of item %d' .\n".formatted(index, index))
+                .collect(Collectors.joining("", "<#it> <urn:name> 'Name' .\n", ""));
+
+        assertComplete(runQuery(publishCopies(250, "text/turtle", turtle)), 250);
+    }
+
+    /** Returns a document with one name and about 100 bytes per item. */
+    private static String createJsonLd(int itemCount) {
+        return IntStream.range(0, itemCount)
+                .mapToObj(index -> "{'@id': '#item-%06d', '@type': 'Note', 'text': '%s'}".formatted(index, "text ".repeat(9)))
+                .collect(Collectors.joining(",\n", "{'@context': {'@vocab': 'urn:'}, 'name': 'Name', 'item': [", "]}"))
+                .replace('\'', '"');
+    }
+
+    private static void assertComplete(QueryRecord record, int rowCount) {
+        QueryEvent.End end = PromiseAssertions.getEnd(record);
+        assertThat(end.status()).as("%s", end).isEqualTo(Completeness.COMPLETE);
+        assertThat(end.rowCount()).isEqualTo(rowCount);
+    }
+
+    private static QueryRecord runQuery(List<String> seeds) {
+        return Deployment.recordQuery(
+                cluster.createClient(),
+                PodContent.ANONYMOUS,
+                UserQuery.newRequestBuilder(NAMES_QUERY).setSeeds(seeds).setTimeoutMs(60_000).build(),
+                event -> {});
+    }
+
+    /** Serves {@code text} from {@code count} new pods, and returns the URLs. */
+    private static List<String> publishCopies(int count, String contentType, String text) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        byte[] body = compressed.toByteArray();
+        List<String> paths = IntStream.range(0, count)
+                .mapToObj(index -> "/" + UUID.randomUUID() + "/document")
+                .toList();
+        paths.forEach(path -> pods.createContext(path, exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add("Content-Type", contentType);
+                exchange.getResponseHeaders().add("Content-Encoding", "gzip");
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        }));
+        return paths.stream().map(path -> getOrigin() + path).toList();
+    }
+
+    private static String getOrigin() {
+        return "http://127.0.0.1:" + pods.getAddress().getPort();
+    }
+}
