@@ -36,6 +36,11 @@ final class DocumentScanner {
         turtleParser.clearPredicateCache();
     }
 
+    /** Returns the URL of the last document in UTF-8. */
+    byte[] getEncodedUrl() {
+        return collector.getEncodedUrl();
+    }
+
     /** Appends the sink's numbers for each kept triple to {@code triples}, or nothing unless the whole body parses. */
     ParseResult scanDocument(
             SourceDocument document, JsonLdContexts contexts, ParseBudget budget, IntArrayList triples) {
@@ -45,11 +50,11 @@ final class DocumentScanner {
             collector.startDocument(document, budget, triples);
             boolean isRdf = switch (bodySyntax) {
                 case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> {
-                    turtleParser.parseBody(document.url(), transcodeBody(document), bodySyntax);
+                    turtleParser.parseBody(transcodeBody(document), bodySyntax);
                     yield true;
                 }
                 case JSON_LD, ACTIVITY_STREAMS, JSON ->
-                    getJsonLdParser().parseBody(document.url(), transcodeBody(document), bodySyntax, contexts);
+                    getJsonLdParser().parseBody(transcodeBody(document), bodySyntax, contexts);
                 case RDF_XML, XML -> {
                     if (budget.isForEventLoop()) {
                         throw new ParseAbortedException(ParseResult.OVER_BUDGET);

@@ -9,6 +9,7 @@ import java.util.Arrays;
  */
 final class PrefixTable {
     private static final int MAX_RETAINED_NAMES = 64;
+    private static final int SLOT_BITS = 5;
 
     private final TermBuffer namespaces = new TermBuffer();
     private ByteStringTable names = new ByteStringTable();
@@ -16,10 +17,15 @@ final class PrefixTable {
     /** Start and end in {@code namespaces} per name id. An end of 0 marks an undeclared name: no namespace is empty. */
     private int[] bounds = new int[32];
 
+    // A direct-mapped cache of the ids of names shorter than a word.
+    private final long[] cachedKeys = new long[1 << SLOT_BITS];
+    private final int[] cachedIds = new int[1 << SLOT_BITS];
+
     void clearDeclarations() {
         if (names.getSize() > MAX_RETAINED_NAMES) {
             names = new ByteStringTable();
             bounds = new int[32];
+            Arrays.fill(cachedKeys, 0);
         }
         Arrays.fill(bounds, 0);
         namespaces.truncateTo(0);
@@ -34,10 +40,28 @@ final class PrefixTable {
         bounds[boundsIndex + 1] = namespaces.getSize();
     }
 
+    boolean isDeclared(byte[] source, int start, int end) {
+        return bounds[2 * findName(source, start, end) + 1] != 0;
+    }
+
     /** Appends the namespace of the name in {@code source} to {@code target}, and returns whether it is declared. */
     boolean appendNamespace(byte[] source, int start, int end, TermBuffer target) {
-        int boundsIndex = 2 * names.findBytes(source, start, end - start);
+        int boundsIndex = 2 * findName(source, start, end);
         target.appendRange(namespaces.getArray(), bounds[boundsIndex], bounds[boundsIndex + 1]);
         return bounds[boundsIndex + 1] != 0;
+    }
+
+    private int findName(byte[] source, int start, int end) {
+        if (end - start >= Long.BYTES || start + Long.BYTES > source.length) {
+            return names.findBytes(source, start, end - start);
+        }
+        // The key includes the colon, so it is never 0 and names of different lengths have different keys.
+        long key = ByteSearch.readLong(source, start) & (-1L >>> (Byte.SIZE * (Long.BYTES - 1 - (end - start))));
+        int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
+        if (cachedKeys[slot] != key || cachedIds[slot] == ByteStringTable.ABSENT) {
+            cachedKeys[slot] = key;
+            cachedIds[slot] = names.findBytes(source, start, end - start);
+        }
+        return cachedIds[slot];
     }
 }

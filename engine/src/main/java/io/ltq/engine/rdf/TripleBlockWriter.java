@@ -76,7 +76,7 @@ public final class TripleBlockWriter {
         triples.clear();
         return scanner.scanDocument(document, contexts, ParseBudget.EVENT_LOOP, triples) instanceof ParseResult.Parsed
                 ? encodeTriples(
-                        document.url().getBytes(UTF_8),
+                        scanner.getEncodedUrl(),
                         Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * document.body().length))
                 : null;
     }

@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HexFormat;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -28,7 +29,7 @@ public final class TripleCollector {
     private final TermSink terms;
 
     private IntArrayList triples = new IntArrayList();
-    private String url = "";
+    private byte[] encodedUrl = {};
     private byte @Nullable [] blankNodeScope;
     private int tripleCount;
     private ParseBudget budget = ParseBudget.EVENT_LOOP;
@@ -49,7 +50,7 @@ public final class TripleCollector {
 
     void startDocument(SourceDocument document, ParseBudget documentBudget, IntArrayList output) {
         triples = output;
-        url = document.url();
+        encodedUrl = document.url().getBytes(UTF_8);
         budget = documentBudget;
         blankNodeScope = null;
         tripleCount = 0;
@@ -65,13 +66,18 @@ public final class TripleCollector {
         workLimit = Math.min(MAX_WORK_LIMIT, workLimit + MAX_WORK_PER_BYTE * byteCount);
     }
 
+    /** Returns the document's URL in UTF-8. It must not be modified. */
+    public byte[] getEncodedUrl() {
+        return encodedUrl;
+    }
+
     /**
      * Returns the start of the encoding of every blank node in this document. It depends on the URL alone, so that
      * labels differ between documents and are the same after a resume.
      */
     public byte[] getBlankNodeScope() {
         if (blankNodeScope == null) {
-            byte[] urlHash = DigestUtils.sha256(url);
+            byte[] urlHash = DigestUtils.sha256(encodedUrl);
             blankNodeScope = TermEncoding.encodeNode(
                     NodeFactory.createBlankNode("b" + HexFormat.of().formatHex(urlHash, 0, BLANK_NODE_SCOPE_BYTES)));
         }

@@ -10,20 +10,17 @@ final class TurtleNameScanner {
 
     private final TurtleInput input;
     private final TermBuffer terms;
-    private final PrefixTable prefixes = new PrefixTable();
+    private final PrefixTable prefixes;
     private BaseIri base = new BaseIri(new byte[0]);
 
-    TurtleNameScanner(TurtleInput input, TermBuffer terms) {
+    TurtleNameScanner(TurtleInput input, TermBuffer terms, PrefixTable prefixes) {
+        this.prefixes = prefixes;
         this.input = input;
         this.terms = terms;
     }
 
-    void startDocument(String url) {
-        base = new BaseIri(url.getBytes(UTF_8));
-    }
-
-    void clearPrefixes() {
-        prefixes.clearDeclarations();
+    void startDocument(BaseIri documentBase) {
+        base = documentBase;
     }
 
     /** Reads what follows the keyword of a base directive, and leaves its IRI as the only term. */

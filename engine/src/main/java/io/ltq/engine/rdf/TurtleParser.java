@@ -26,7 +26,9 @@ final class TurtleParser {
 
     private final TurtleInput input = new TurtleInput();
     private final TermBuffer terms = new TermBuffer();
-    private final TurtleNameScanner names = new TurtleNameScanner(input, terms);
+    private final PrefixTable prefixes = new PrefixTable();
+    private final ObjectSkipper skipper = new ObjectSkipper(prefixes);
+    private final TurtleNameScanner names = new TurtleNameScanner(input, terms, prefixes);
     private final TurtleLiteralScanner literals = new TurtleLiteralScanner(input, terms, names);
     private final PrologueCache prologues = new PrologueCache();
     private final TripleCollector collector;
@@ -45,16 +47,16 @@ final class TurtleParser {
         predicates.clearEntries();
     }
 
-    void parseBody(String url, byte[] body, RdfSyntax bodySyntax) {
+    void parseBody(byte[] body, RdfSyntax bodySyntax) {
         syntax = bodySyntax;
         input.resetTo(body);
-        names.startDocument(url);
+        names.startDocument(new BaseIri(collector.getEncodedUrl()));
         terms.truncateTo(0);
         anonymousNodeCount = 0;
         nestingDepth = 0;
         int previousEnd = prologues.startDocument(body);
         if (previousEnd == 0) {
-            names.clearPrefixes();
+            prefixes.clearDeclarations();
             predicates.clearEntries();
         } else {
             input.setPosition(previousEnd);
@@ -158,25 +160,44 @@ final class TurtleParser {
     private void parsePredicateObjectList(int subjectStart) {
         int subjectEnd = terms.getSize();
         int subject = NONE;
+        int separator;
         do {
             int predicate = parsePredicate();
             do {
-                pushObject();
-                if (predicate != NONE) {
-                    subject = subject == NONE ? internTerm(subjectStart, subjectEnd) : subject;
-                    collector.addTriple(subject, predicate, internTerm(subjectEnd, terms.getSize()));
+                if (predicate != NONE || !trySkipObject()) {
+                    pushObject();
+                    if (predicate != NONE) {
+                        subject = subject == NONE ? internTerm(subjectStart, subjectEnd) : subject;
+                        collector.addTriple(subject, predicate, internTerm(subjectEnd, terms.getSize()));
+                    }
+                    popTerm(subjectEnd);
                 }
-                popTerm(subjectEnd);
-            } while (input.acceptToken(','));
-        } while (skipToNextPredicate());
+                separator = input.peekToken();
+                input.skipBytes(separator == ',' ? 1 : 0);
+            } while (separator == ',');
+        } while (separator == ';' && skipToNextPredicate());
     }
 
-    private boolean skipToNextPredicate() {
-        boolean hasSeparator = false;
-        while (input.acceptToken(';')) {
-            hasSeparator = true;
+    private boolean trySkipObject() {
+        input.peekToken();
+        int start = input.getPosition();
+        int separatorIndex = skipper.findSeparator(input.getArray(), start);
+        if (separatorIndex < 0) {
+            return false;
         }
-        return hasSeparator && input.peekByte() != '.' && input.peekByte() != ']' && input.peekByte() != '}';
+        input.setPosition(separatorIndex);
+        collector.chargeWork(separatorIndex - start);
+        return true;
+    }
+
+    /** Consumes the semicolons that are next, and returns whether a predicate follows them. */
+    private boolean skipToNextPredicate() {
+        int next;
+        do {
+            input.skipBytes(1);
+            next = input.peekToken();
+        } while (next == ';');
+        return next != '.' && next != ']' && next != '}';
     }
 
     private int parsePredicate() {

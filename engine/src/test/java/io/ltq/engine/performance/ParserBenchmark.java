@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the engine's Turtle parser with Jena's on one homepage's documents and on the hub's profile. */
 public final class ParserBenchmark {
-    private static final int VIEWER = 1_000;
     private static final int WARMUP_ROUNDS = 8;
     private static final int MEASURED_ROUNDS = 3;
     private static final ParseBudget UNLIMITED = new ParseBudget(Long.MAX_VALUE, Long.MAX_VALUE, () -> 0, () -> false);
@@ -54,25 +53,8 @@ public final class ParserBenchmark {
     private ParserBenchmark() {}
 
     public static void main(String[] arguments) {
-        World world = new World(WorldSettings.of(), OriginLayout.ofPortRange(true, List.of("pods.test"), 9000, 16));
-        LongArrayList homepage = new LongArrayList();
-        world.forEachSeedLink(VIEWER, homepage::add);
-        for (int index = 0; index < homepage.size(); index++) {
-            world.forEachLink(homepage.getLong(index), 0, false, homepage::add);
-        }
-        compareVariants(renderDocuments(world, homepage.toLongArray()));
-        compareVariants(renderDocuments(world, world.getProfile(World.HUB_POD)));
-    }
-
-    private static List<SourceDocument> renderDocuments(World world, long... keys) {
-        List<SourceDocument> documents = new ArrayList<>();
-        for (long key : keys) {
-            Response response = world.getResponse(key, VIEWER, 0);
-            if (response.getStatus() == 200) {
-                documents.add(new SourceDocument(world.getUrl(key), response.getContentType(), response.copyBody()));
-            }
-        }
-        return documents;
+        compareVariants(WorldDocuments.renderHomepage());
+        compareVariants(WorldDocuments.renderHub());
     }
 
     private static void compareVariants(List<SourceDocument> documents) {

@@ -1,5 +1,8 @@
 package io.ltq.engine.rdf;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.junit.jupiter.api.Test;
 import static io.ltq.engine.rdf.Fuzzing.pickOne;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +111,22 @@ class TurtleFuzzTest {
             });
         });
         assertThat(comparedCount).hasValueGreaterThan(seedCount / 8);
+    }
+
+    /** The objects of dropped predicates take a shorter path through the parser. */
+    @Test
+    void givesSameResultWhenAllPredicatesAreDropped() {
+        TermDictionary dictionary = new TermDictionary();
+        DocumentParser parser = new DocumentParser(dictionary, PredicateFilter.of(dictionary, IntList.of()));
+        Fuzzing.runSeeds(20_000, (random, seed) -> {
+            byte[] valid = generateDocument(random, true).getBytes(UTF_8);
+            byte[] body = random.nextInt(4) == 0 ? valid : Fuzzing.mutateBytes(valid, random);
+            SourceDocument source = new SourceDocument(ParsedGraph.BASE, "text/turtle", body);
+            assertThat(ParsedGraph.parseInto(parser, source, new IntArrayList()))
+                    .as("%s\n%s", seed, new String(body, UTF_8))
+                    .isEqualTo(ParsedGraph.parseInto(
+                            new DocumentParser(new TermDictionary(), PredicateFilter.ALL), source, new IntArrayList()));
+        });
     }
 
     private static Optional<Graph> parseWithoutWarnings(String text) {

@@ -1,5 +1,8 @@
 package io.ltq.system.faults;
 
+import io.ltq.system.fixture.Conditions;
+import io.ltq.api.QueryRequest;
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,7 +79,7 @@ class LargeDocumentTest {
             assertComplete(runQuery(otherSeeds), otherSeeds.size());
         } while (!refused.isDone());
 
-        assertThat(PromiseAssertions.requireAcceptedQueries(refused.join()))
+        assertThat(refused.join())
                 .allSatisfy(record -> assertThat(PromiseAssertions.getEnd(record).reasons())
                         .isEqualTo(Map.of(Reason.TOO_LARGE, seeds.size())));
     }
@@ -109,12 +112,14 @@ class LargeDocumentTest {
         assertThat(end.rowCount()).isEqualTo(rowCount);
     }
 
+    /** Submits the query until it is accepted. */
     private static QueryRecord runQuery(List<String> seeds) {
-        return Deployment.recordQuery(
-                cluster.createClient(),
-                PodContent.ANONYMOUS,
-                UserQuery.newRequestBuilder(NAMES_QUERY).setSeeds(seeds).setTimeoutMs(60_000).build(),
-                event -> {});
+        QueryRequest request =
+                UserQuery.newRequestBuilder(NAMES_QUERY).setSeeds(seeds).setTimeoutMs(60_000).build();
+        return await().atMost(Conditions.TIMEOUT)
+                .until(
+                        () -> Deployment.recordQuery(cluster.createClient(), PodContent.ANONYMOUS, request, event -> {}),
+                        record -> !record.wasRefusedAsBusy());
     }
 
     /** Serves {@code text} from {@code count} new pods, and returns the URLs. */

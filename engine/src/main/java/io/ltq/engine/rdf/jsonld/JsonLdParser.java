@@ -25,7 +25,7 @@ public final class JsonLdParser {
     }
 
     /** Passes on the triples of all graphs. Returns false if {@code syntax} is that of any JSON and the body is not RDF. */
-    public boolean parseBody(String url, byte[] body, RdfSyntax syntax, JsonLdContexts contexts) {
+    public boolean parseBody(byte[] body, RdfSyntax syntax, JsonLdContexts contexts) {
         if (syntax == RdfSyntax.JSON && !containsMarker(body)) {
             return false;
         }
@@ -33,7 +33,7 @@ public final class JsonLdParser {
         if (!tape.isContainer(JsonTape.ROOT)) {
             throw tape.createError(JsonTape.ROOT, "expected an object or an array");
         }
-        BaseIri base = new BaseIri(url.getBytes(UTF_8));
+        BaseIri base = new BaseIri(collector.getEncodedUrl());
         terms.startDocument(base);
         ContextProcessor processor = new ContextProcessor(contexts, collector, tape, base);
         ActiveContext context = ActiveContext.INITIAL;
