@@ -1,8 +1,7 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdParser;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -47,7 +46,9 @@ public final class TripleBlockWriter {
      */
     public byte @Nullable [] writeBlock(SourceDocument document, PredicateSet keptPredicates) {
         byte[] body = document.body();
-        if (body.length > MAX_BODY_BYTES || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT) {
+        if (body.length > MAX_BODY_BYTES
+                || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT
+                || JsonLdParser.startsWithRemoteContext(body)) {
             return null;
         }
         if (body.length < MIN_MEMOIZED_BODY_BYTES) {
@@ -76,8 +77,7 @@ public final class TripleBlockWriter {
         triples.clear();
         return scanner.scanDocument(document, contexts, ParseBudget.EVENT_LOOP, triples) instanceof ParseResult.Parsed
                 ? encodeTriples(
-                        scanner.getEncodedUrl(),
-                        Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * document.body().length))
+                        scanner.getEncodedUrl(), Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * document.body().length))
                 : null;
     }
 

@@ -1,6 +1,7 @@
 package io.ltq.engine.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HexFormat;
 import org.apache.commons.codec.digest.DigestUtils;

@@ -1,7 +1,5 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Arrays;
 
 /** Reads the IRIs, prefixed names, keywords and blank node labels of Turtle, and holds the base and prefixes. */

@@ -40,9 +40,10 @@ public final class FormatBenchmark implements DocumentFetcher {
     private static final int BYTES_PER_QUERY = 20 << 20;
     private static final int MAX_DOCUMENTS_PER_QUERY = 2_000;
     private static final int RESPONSES_PER_MILLISECOND = 10;
-    private static final String TERMS = ("'v': '%s', 'name': 'v:name', 'text': 'v:text', 'likes': 'v:likes', 'Note': 'v:Note',"
-                    + "'author': {'@id': 'v:author', '@type': '@id'}, 'created': {'@id': 'v:created', '@type': '%sdateTime'}")
-            .formatted(VOCABULARY, XSD);
+    private static final String TERMS =
+            ("'v': '%s', 'name': 'v:name', 'text': 'v:text', 'likes': 'v:likes', 'Note': 'v:Note',"
+                            + "'author': {'@id': 'v:author', '@type': '@id'}, 'created': {'@id': 'v:created', '@type': '%sdateTime'}")
+                    .formatted(VOCABULARY, XSD);
     private static final byte[] REMOTE_CONTEXT = toJson(IntStream.range(0, 2_500)
             .mapToObj(index -> "'term%d': {'@id': 'v:term%d'},\n".formatted(index, index))
             .collect(joining("", "{'@context': {", TERMS + "}}")));
@@ -51,7 +52,8 @@ public final class FormatBenchmark implements DocumentFetcher {
 
     private final SimulatedScheduler scheduler = new SimulatedScheduler();
     private final TripleBlockWriter blockWriter = new TripleBlockWriter();
-    private final QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, this, scheduler, () -> scheduler, scheduler);
+    private final QueryEngine engine =
+            new QueryEngine(EngineConfig.DEFAULT, this, scheduler, () -> scheduler, scheduler);
     private final Variant variant;
     private final int documentCount;
     private final byte[] seedBody;
@@ -82,7 +84,8 @@ public final class FormatBenchmark implements DocumentFetcher {
         variants.forEach(variant -> new FormatBenchmark(variant).measureMicros(durationNanos));
         for (Variant variant : variants) {
             System.out.printf(
-                    "%s: %.1f us per document%n", variant.name(), new FormatBenchmark(variant).measureMicros(durationNanos));
+                    "%s: %.1f us per document%n",
+                    variant.name(), new FormatBenchmark(variant).measureMicros(durationNanos));
         }
     }
 
@@ -131,7 +134,8 @@ public final class FormatBenchmark implements DocumentFetcher {
                 engine.prepareQuery(request), "query", Caller.ANONYMOUS, new SimulatedLog(scheduler, List.of()));
         scheduler.runUntil(() -> query.isDone() && query.join().getStopFuture().isDone());
         if (query.join().getRowCount() != documentCount) {
-            throw new IllegalStateException(variant.name() + " ended with " + query.join().getTerminalEvent());
+            throw new IllegalStateException(
+                    variant.name() + " ended with " + query.join().getTerminalEvent());
         }
     }
 
@@ -140,15 +144,22 @@ public final class FormatBenchmark implements DocumentFetcher {
         boolean isSeed = url.endsWith("/seed");
         byte[] body = (isContext ? REMOTE_CONTEXT : isSeed ? seedBody : variant.body()).clone();
         FetchResult.Fetched document = new FetchResult.Fetched(
-                body, isSeed ? "text/turtle" : variant.contentType(), DigestUtils.sha256(body), Access.ANONYMOUS, 0, 0, 0);
+                body,
+                isSeed ? "text/turtle" : variant.contentType(),
+                DigestUtils.sha256(body),
+                Access.ANONYMOUS,
+                0,
+                0,
+                0);
         return isContext ? document : document.projectTriples(url, context.predicates(), blockWriter);
     }
 
     private static Variant createTurtle(int kilobytes) {
         String text = repeatItems(
                 "@prefix : <%s>.\n@prefix xsd: <%s>.\n<#it> :name \"Name\".\n".formatted(VOCABULARY, XSD),
-                index -> "<#item%d> a :Note;\n  :author <../profile#me>;\n  :created \"%s\"^^xsd:dateTime;\n  :likes %d;\n  :text \"%s\".\n"
-                        .formatted(index, formatTime(index), index, TEXT),
+                index ->
+                        "<#item%d> a :Note;\n  :author <../profile#me>;\n  :created \"%s\"^^xsd:dateTime;\n  :likes %d;\n  :text \"%s\".\n"
+                                .formatted(index, formatTime(index), index, TEXT),
                 kilobytes);
         return new Variant("Turtle, " + kilobytes + " KB", "text/turtle", text.getBytes(UTF_8));
     }
@@ -157,8 +168,9 @@ public final class FormatBenchmark implements DocumentFetcher {
         String context = hasRemoteContext ? "'" + ORIGIN + "context'" : "{" + TERMS + "}";
         String text = repeatItems(
                 "{'@context': " + context + ",\n'@graph': [{'@id': '#it', 'name': 'Name'}",
-                index -> ",\n{'@id': '#item%d', '@type': 'Note', 'author': '../profile#me', 'created': '%s', 'likes': %d, 'text': '%s'}"
-                        .formatted(index, formatTime(index), index, TEXT),
+                index ->
+                        ",\n{'@id': '#item%d', '@type': 'Note', 'author': '../profile#me', 'created': '%s', 'likes': %d, 'text': '%s'}"
+                                .formatted(index, formatTime(index), index, TEXT),
                 kilobytes);
         String name = "JSON-LD, " + kilobytes + " KB" + (hasRemoteContext ? ", remote context" : "");
         return new Variant(name, "application/ld+json", toJson(text + "]}"));

@@ -31,7 +31,9 @@ public final class ProjectionBenchmark {
         Collections.shuffle(documents, new Random(1));
         // Copies lie in the order of their use, like bodies that have just been received.
         documents.replaceAll(document -> new SourceDocument(
-                String.valueOf(document.url().toCharArray()), document.contentType(), document.body().clone()));
+                String.valueOf(document.url().toCharArray()),
+                document.contentType(),
+                document.body().clone()));
         TripleBlockWriter writer = new TripleBlockWriter();
         long[] passNanos = new long[PASS_COUNT];
         long blockBytes = 0;

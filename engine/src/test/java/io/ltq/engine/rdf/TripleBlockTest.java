@@ -73,6 +73,9 @@ class TripleBlockTest {
         assertThat(writeBlock(createJsonLd("{\"@context\": \"context\", \"urn:p0\": 1}"), 1))
                 .as("remote context")
                 .isNull();
+        assertThat(writeBlock(createJsonLd("{\"urn:p0\": 1, \"@context\": \"context\"}"), 1))
+                .as("remote context after a member")
+                .isNull();
     }
 
     @Test

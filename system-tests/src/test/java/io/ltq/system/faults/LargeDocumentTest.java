@@ -1,17 +1,17 @@
 package io.ltq.system.faults;
 
-import io.ltq.system.fixture.Conditions;
-import io.ltq.api.QueryRequest;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.Completeness;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.simulator.content.PodContent;
+import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.fixture.TestCluster;
 import io.ltq.system.harness.PromiseAssertions;
@@ -59,7 +59,10 @@ class LargeDocumentTest {
         cluster = TestCluster.start(
                 directory,
                 1,
-                List.of("--allowed-origins-only", "--allow-origin=" + getOrigin(), "--pod-pattern=" + getOrigin() + "/*/"));
+                List.of(
+                        "--allowed-origins-only",
+                        "--allow-origin=" + getOrigin(),
+                        "--pod-pattern=" + getOrigin() + "/*/"));
     }
 
     @AfterAll
@@ -73,15 +76,16 @@ class LargeDocumentTest {
         List<String> seeds = publishCopies(10, JSON_LD, "[" + "{},".repeat(7_000_000) + "{}]");
         List<String> otherSeeds = publishCopies(200, JSON_LD, createJsonLd(200));
 
-        CompletableFuture<List<QueryRecord>> refused = CompletableFuture.supplyAsync(
-                () -> Threads.runConcurrently(4, index -> runQuery(seeds)), POD_THREADS);
+        CompletableFuture<List<QueryRecord>> refused =
+                CompletableFuture.supplyAsync(() -> Threads.runConcurrently(4, index -> runQuery(seeds)), POD_THREADS);
         do {
             assertComplete(runQuery(otherSeeds), otherSeeds.size());
         } while (!refused.isDone());
 
         assertThat(refused.join())
-                .allSatisfy(record -> assertThat(PromiseAssertions.getEnd(record).reasons())
-                        .isEqualTo(Map.of(Reason.TOO_LARGE, seeds.size())));
+                .allSatisfy(
+                        record -> assertThat(PromiseAssertions.getEnd(record).reasons())
+                                .isEqualTo(Map.of(Reason.TOO_LARGE, seeds.size())));
     }
 
     @Test
@@ -101,7 +105,8 @@ class LargeDocumentTest {
     /** Returns a document with one name and about 100 bytes per item. */
     private static String createJsonLd(int itemCount) {
         return IntStream.range(0, itemCount)
-                .mapToObj(index -> "{'@id': '#item-%06d', '@type': 'Note', 'text': '%s'}".formatted(index, "text ".repeat(9)))
+                .mapToObj(index ->
+                        "{'@id': '#item-%06d', '@type': 'Note', 'text': '%s'}".formatted(index, "text ".repeat(9)))
                 .collect(Collectors.joining(",\n", "{'@context': {'@vocab': 'urn:'}, 'name': 'Name', 'item': [", "]}"))
                 .replace('\'', '"');
     }
@@ -114,11 +119,14 @@ class LargeDocumentTest {
 
     /** Submits the query until it is accepted. */
     private static QueryRecord runQuery(List<String> seeds) {
-        QueryRequest request =
-                UserQuery.newRequestBuilder(NAMES_QUERY).setSeeds(seeds).setTimeoutMs(60_000).build();
+        QueryRequest request = UserQuery.newRequestBuilder(NAMES_QUERY)
+                .setSeeds(seeds)
+                .setTimeoutMs(60_000)
+                .build();
         return await().atMost(Conditions.TIMEOUT)
                 .until(
-                        () -> Deployment.recordQuery(cluster.createClient(), PodContent.ANONYMOUS, request, event -> {}),
+                        () -> Deployment.recordQuery(
+                                cluster.createClient(), PodContent.ANONYMOUS, request, event -> {}),
                         record -> !record.wasRefusedAsBusy());
     }
 

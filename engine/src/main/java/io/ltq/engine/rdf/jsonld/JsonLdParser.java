@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf.jsonld;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.BaseIri;
@@ -8,11 +9,14 @@ import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.TripleCollector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Parses JSON-LD bodies into a {@link TripleCollector}, and reuses its buffers between them. Confined to one thread. */
 public final class JsonLdParser {
     private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
     private static final List<byte[]> JSON_LD_MARKERS = List.of("@context\"".getBytes(UTF_8), "@id\"".getBytes(UTF_8));
+    private static final Pattern REMOTE_CONTEXT_START = Pattern.compile("\\{\\s*+\"@context\"\\s*+:[\\s\\[]*+\"");
+    private static final int MAX_START_BYTES = 48;
 
     private final TripleCollector collector;
     private final JsonTape tape;
@@ -45,6 +49,15 @@ public final class JsonLdParser {
         new Expander(tape, terms, processor)
                 .expandElement(context, TermDefinition.UNDEFINED, JsonTape.ROOT, ItemSink.FREE_FLOATING);
         return true;
+    }
+
+    /** Returns whether {@code body} begins by naming a remote context, as nearly all documents that use one do. */
+    public static boolean startsWithRemoteContext(byte[] body) {
+        return body.length > 0
+                && body[0] == '{'
+                && REMOTE_CONTEXT_START
+                        .matcher(new String(body, 0, Math.min(body.length, MAX_START_BYTES), ISO_8859_1))
+                        .lookingAt();
     }
 
     private static boolean containsMarker(byte[] body) {

@@ -6,6 +6,7 @@ import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdParser;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.loading.DocumentIndexCache.SharedIndex;
@@ -108,10 +109,11 @@ final class BodyLoader {
         }
     }
 
-    /** The first attempt has no remote contexts, so that its result holds for every query. */
+    /** Unless a body is known to need remote contexts, it is tried without any, so that its index holds for every query. */
     private ParserPool.Job createJob(Body body) {
         PredicateSet predicates = fetchContext.predicates();
-        if (body.contextCount() > 0) {
+        if (body.contextCount() > 0
+                || JsonLdParser.startsWithRemoteContext(body.source().body())) {
             return new ParserPool.Job(body.source(), contexts.getContexts(), predicates, null);
         }
         DocumentIndexCache.IndexKey key = new DocumentIndexCache.IndexKey(
