@@ -96,7 +96,7 @@ public final class FormatBenchmark implements DocumentFetcher {
 
             @Override
             public void requestDocument(int requestId, String url, FetchPriority priority) {
-                long delayMillis = 1 + requestCount++ / RESPONSES_PER_MILLISECOND;
+                long delayMillis = 1L + requestCount++ / RESPONSES_PER_MILLISECOND;
                 scheduler.schedule(
                         () -> listener.onResult(requestId, createResult(context, url)),
                         delayMillis,
