@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.riot.RDFLanguages;
 import org.apache.jena.riot.RDFParser;
@@ -82,6 +84,19 @@ class EmbeddedQueryCommandTest {
                 .toIterable()
                 .map(row -> row.getLiteral("value").getString())
                 .containsExactly("Ann", "Max", "Zoë");
+    }
+
+    @Test
+    void sendsOnePodMoreThanTenRequestsAtItsRequestRate() {
+        String subjects = IntStream.range(0, 100)
+                .mapToObj(index -> "<missing" + index + ">")
+                .collect(Collectors.joining(" "));
+
+        CommandResult result = runQuery(
+                "SELECT * { VALUES ?s { " + subjects + " } ?s :name ?name }", "--request-rate=" + origin + "=100");
+
+        assertThat(result.errorOutput()).contains("complete: 0 rows", "100 absent");
+        assertThat(simulator.getReport().maxWindowCount()).isGreaterThan(50);
     }
 
     @ParameterizedTest

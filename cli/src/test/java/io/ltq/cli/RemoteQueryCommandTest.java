@@ -86,7 +86,11 @@ class RemoteQueryCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"--allowed-origins-only, has no effect with --server", "--server=/relative, must start with http://"})
+    @CsvSource({
+        "--allowed-origins-only, has no effect with --server",
+        "--request-rate=https://pods.test=100, has no effect with --server",
+        "--server=/relative, must start with http://"
+    })
     void rejectsInvalidOption(String option, String expectedMessage) {
         CommandResult result = runQuery(option);
 

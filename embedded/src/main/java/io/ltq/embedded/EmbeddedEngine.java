@@ -10,6 +10,7 @@ import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.ExclusiveAuthority;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PodFetcher;
@@ -18,6 +19,7 @@ import io.ltq.fetch.Transports;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,9 +58,19 @@ public final class EmbeddedEngine implements AutoCloseable {
     }
 
     public EmbeddedEngine(FetchPolicy policy, FetchConfig fetchConfig, EngineConfig engineConfig) {
+        this(policy, fetchConfig, engineConfig, Map.of());
+    }
+
+    /**
+     * @param requestRates for origins whose operators allow it, the requests per second that each pod may receive instead of 10
+     * @throws IllegalArgumentException if an origin is malformed or a rate is not in [1, 1000]
+     */
+    public EmbeddedEngine(
+            FetchPolicy policy, FetchConfig fetchConfig, EngineConfig engineConfig, Map<String, Integer> requestRates) {
+        SendAuthority authority = new ExclusiveAuthority(requestRates);
         eventLoops = Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
         try {
-            fetcher = new PodFetcher(fetchConfig, () -> policy, SendAuthority.EXCLUSIVE, eventLoops, TimeSource.SYSTEM);
+            fetcher = new PodFetcher(fetchConfig, () -> policy, authority, eventLoops, TimeSource.SYSTEM);
         } catch (RuntimeException e) {
             stopEventLoops();
             throw e;

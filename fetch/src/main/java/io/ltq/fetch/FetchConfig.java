@@ -13,7 +13,7 @@ import java.util.List;
  * @param cacheBytes the bound on stored responses
  * @param maxDocumentBytes the bound on one body, before and after content decoding
  * @param maxConnections the bound on connections to all pod servers
- * @param maxFlushInterval for how long a busy event loop collects requests before it writes them
+ * @param maxFlushInterval the longest time for which a busy event loop collects requests before it writes them
  * @param hedgeDelay after how long an unanswered request is repeated with a spare permit; zero for never.
  *     It ends a homepage 9-19% sooner where slow responses are independent. It is off by default because it adds
  *     requests and holds a second connection to every stalled pod; turn it on for HTTP/2 pods, a little above their

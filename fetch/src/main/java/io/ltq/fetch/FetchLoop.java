@@ -1,6 +1,6 @@
 package io.ltq.fetch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.engine.spi.TimeSource;
@@ -8,45 +8,70 @@ import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.PodHttpClient;
-import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.PodScheduler;
 import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Runs a scheduler and an HTTP client on one event loop, and decides when to write. An idle loop writes at once. A busy
- * one takes new requests, unless they are urgent, and writes them on its tick. Ticks fall on multiples of their period
- * on the monotonic clock, so all loops of a process send in one burst, which wakes the network stack once.
- * Confined to its event loop, except where a method says otherwise.
+ * Runs a scheduler and an HTTP client on one event loop, and decides when to write. See journal/owner-cost.md.
+ *
+ * <p>An idle loop writes at once. A busy one writes on its tick, unless a request is urgent. A packet costs as much as
+ * several requests, so the tick's period is proportional to the number of HTTP/2 connections that it writes to. Ticks fall on
+ * multiples of their period on the monotonic clock, so the loops of a process wake the network stack together.
+ *
+ * <p>Background waiters get a bounded share of each period, so that a backlog waits in their inbox, where others pass it,
+ * instead of in the sockets. Confined to its event loop, except where a method says otherwise.
  */
 final class FetchLoop implements SchedulerHost {
-    /** The demand per second from which requests are batched. Below it, a batch would rarely hold two pods. */
-    private static final int MIN_BATCHING_DEMAND = 3000;
-    /** The demand per second from which the whole flush interval is used, rather than half of it. */
-    private static final int FULL_BATCHING_DEMAND = 6000;
+    /** The demand per second from which requests are batched. */
+    private static final int MIN_BATCHING_DEMAND = 1000;
 
-    private static final long ACTIVE_TICK_NANOS = MILLISECONDS.toNanos(10);
+    /** The period of a busy loop's tick for each connection. */
+    private static final long WRITE_INTERVAL_NANOS = MICROSECONDS.toNanos(2500);
+
+    /** The period of the tick while requests are written at once, and the shortest between reviews of the connections. */
+    private static final long MAINTENANCE_INTERVAL_NANOS = 4 * WRITE_INTERVAL_NANOS;
+
+    /** Accepting a request is about a fifth of its total cost. The lower share applies while ticks are late. */
+    private static final double BACKGROUND_SHARE = 0.5;
+
+    private static final double SATURATED_BACKGROUND_SHARE = 0.2;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
+
+    private final int loopIndex;
     private final EventLoop eventLoop;
     private final LoopRouter router;
     private final RunningClock clock;
     private final PodHttpClient client;
     private final long maxFlushIntervalNanos;
-    private final DominantOrigins dominantOrigins = new DominantOrigins();
-
-    private final WaiterInbox inbox;
+    private final OriginSpreader spreader = new OriginSpreader();
+    private final WaiterInbox foregroundInbox;
+    private final WaiterInbox backgroundInbox;
     private final AtomicBoolean workScheduled = new AtomicBoolean();
     private final Runnable workTask = this::runWork;
+    private final Runnable tickTask = this::runTick;
     private volatile boolean batching;
+
+    /** The number of HTTP/2 connections that the last tick wrote to. */
+    private int writtenConnectionCount;
+
+    // On the monotonic clock.
+    private long lastTickNanos;
     private long nextTickNanos;
+
+    // On the running clock.
+    private long nextMaintenanceNanos;
+    private long currentSecond;
+
     private boolean closed;
 
     /** The parts that all loops of a fetcher share. */
@@ -57,12 +82,16 @@ final class FetchLoop implements SchedulerHost {
             CacheBudget cacheBudget,
             TimeSource timeSource) {}
 
-    FetchLoop(EventLoop eventLoop, Connector connector, SharedParts shared) {
+    FetchLoop(int loopIndex, EventLoop eventLoop, Connector connector, SharedParts shared) {
+        this.loopIndex = loopIndex;
         this.eventLoop = eventLoop;
         router = shared.router();
         maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
         clock = new RunningClock(shared.timeSource());
-        inbox = new WaiterInbox(clock, this::acceptWaiters);
+        lastTickNanos = clock.getMonotonicNanos();
+        nextTickNanos = lastTickNanos;
+        foregroundInbox = new WaiterInbox(clock, this::acceptWaiters);
+        backgroundInbox = new WaiterInbox(clock, this::acceptWaiters);
         client = new PodHttpClient(connector, clock, counters, this::scheduleWork);
         scheduler = new PodScheduler(
                 this,
@@ -75,27 +104,32 @@ final class FetchLoop implements SchedulerHost {
 
     /** Thread-safe. */
     void startTicks() {
-        eventLoop.execute(this::runTick);
+        eventLoop.execute(tickTask);
     }
 
-    /** Takes new requests. They count as open at once, so that backpressure covers this loop's backlog. Thread-safe. */
+    /**
+     * Takes new requests, of which all or none are background requests. They count as open at once, so that backpressure
+     * covers this loop's backlog. Thread-safe.
+     */
     void submitWaiters(List<Waiter> waiters) {
         int newCount = 0;
+        boolean isUrgent = false;
         for (int index = 0; index < waiters.size(); index++) {
             newCount += waiters.get(index).markCounted() ? 1 : 0;
+            isUrgent |= waiters.get(index).isUrgent();
         }
         counters.addRequestedDocuments(newCount);
-        inbox.addWaiters(waiters);
+        (waiters.get(0).isBackground() ? backgroundInbox : foregroundInbox).addWaiters(waiters);
         if (!batching) {
             scheduleWork();
-        } else if (containsUrgent(waiters) && !eventLoop.isShuttingDown()) {
+        } else if (isUrgent && !eventLoop.isShuttingDown()) {
             eventLoop.execute(workTask);
         }
     }
 
     /** Returns the number of submitted waiters that the scheduler has not yet received. Thread-safe. */
     int getBacklogCount() {
-        return inbox.getBacklogCount();
+        return foregroundInbox.getBacklogCount() + backgroundInbox.getBacklogCount();
     }
 
     /** Thread-safe. */
@@ -133,15 +167,6 @@ final class FetchLoop implements SchedulerHost {
         submitWaiters(List.of(waiter));
     }
 
-    private static boolean containsUrgent(List<Waiter> waiters) {
-        for (int index = 0; index < waiters.size(); index++) {
-            if (waiters.get(index).isUrgent()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private void scheduleWork() {
         if (workScheduled.get() || workScheduled.getAndSet(true) || eventLoop.isShuttingDown()) {
             return;
@@ -153,17 +178,23 @@ final class FetchLoop implements SchedulerHost {
         }
     }
 
+    /** Stops accepting once a tick is overdue, because tasks that schedule tasks keep the loop from its timers. */
     private void runWork() {
         if (closed) {
             return;
         }
+        long deadlineNanos = lastTickNanos + RunningClock.MAX_TICK_NANOS;
         try {
             clock.updateTime();
-            inbox.acceptSubmissions(batching);
+            foregroundInbox.acceptWaiters(deadlineNanos);
+            if (!batching) {
+                backgroundInbox.acceptWaiters(deadlineNanos);
+            }
             client.sendRequests(!batching);
         } finally {
             workScheduled.set(false);
-            if (inbox.hasAcceptableSubmissions()) {
+            boolean hasWaiters = !foregroundInbox.isEmpty() || !(batching || backgroundInbox.isEmpty());
+            if (hasWaiters && clock.getMonotonicNanos() - deadlineNanos < 0) {
                 scheduleWork();
             }
         }
@@ -171,53 +202,62 @@ final class FetchLoop implements SchedulerHost {
 
     private void acceptWaiters(List<Waiter> waiters) {
         scheduler.prefetchWaiters(waiters);
-        waiters.forEach(this::acceptWaiter);
-    }
-
-    private void acceptWaiter(Waiter waiter) {
-        if (waiter.updateLocation(router.getLocator())) {
-            getHomeLoop(waiter).resubmitWaiter(waiter);
-            return;
+        LoopRouter.Routing routing = router.getRouting();
+        for (Waiter waiter : waiters) {
+            waiter.updateLocation(routing.locator());
+            int targetIndex = routing.routes().getLoopIndex(waiter.getLocation());
+            if (targetIndex == loopIndex) {
+                spreader.recordDemand(waiter.getLocation(), routing.routes());
+                scheduler.submitWaiter(waiter);
+            } else {
+                router.getLoops().get(targetIndex).resubmitWaiter(waiter);
+            }
         }
-        FetchLoop target = router.isRoutedByOrigin(waiter) ? spreadDominantOrigin(waiter) : this;
-        if (equals(target)) {
-            scheduler.submitWaiter(waiter);
-        } else {
-            target.resubmitWaiter(waiter);
-        }
-    }
-
-    /** Counts the demand for the origin of {@code waiter}, and returns the loop that is to hold its pod's state. */
-    private FetchLoop spreadDominantOrigin(Waiter waiter) {
-        PodLocation location = waiter.getLocation();
-        boolean spread = equals(getHomeLoop(waiter))
-                && location.matchedPattern()
-                && dominantOrigins.recordDemand(location.rules().origin(), clock.getNanos())
-                && !scheduler.containsPod(location.podKey());
-        return spread ? router.getLoops().get(router.getHashIndex(waiter)) : this;
-    }
-
-    private FetchLoop getHomeLoop(Waiter waiter) {
-        return router.getLoops().get(router.getHomeIndex(waiter));
     }
 
     private void runTick() {
         if (closed) {
             return;
         }
-        int demand = scheduler.getDemandPerSecond();
-        batching = demand >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
-        long unbatchedPeriodNanos = demand > 0 ? ACTIVE_TICK_NANOS : RunningClock.MAX_TICK_NANOS;
-        long flushIntervalNanos = demand >= FULL_BATCHING_DEMAND ? maxFlushIntervalNanos : maxFlushIntervalNanos / 2;
-        long periodNanos = batching ? flushIntervalNanos : unbatchedPeriodNanos;
+        batching = scheduler.getDemandPerSecond() >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
         clock.beginTick();
         long nowNanos = clock.getMonotonicNanos();
-        boolean saturated = nowNanos - nextTickNanos > periodNanos / 2;
+        double backgroundShare =
+                nowNanos - nextTickNanos > MAINTENANCE_INTERVAL_NANOS ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE;
+        long backgroundNanos =
+                (long) (backgroundShare * Math.min(nowNanos - lastTickNanos, RunningClock.MAX_TICK_NANOS));
+        long periodNanos = choosePeriodNanos();
+        lastTickNanos = nowNanos;
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
-        eventLoop.schedule(this::runTick, nextTickNanos - nowNanos, NANOSECONDS);
+        eventLoop.schedule(tickTask, nextTickNanos - nowNanos, NANOSECONDS);
+        foregroundInbox.acceptWaiters(nowNanos + RunningClock.MAX_TICK_NANOS);
         scheduler.runTimers();
-        inbox.runTick(batching, periodNanos, saturated);
-        client.maintainConnections();
-        client.sendRequests(true);
+        clock.updateTime();
+        backgroundInbox.acceptWaiters(clock.getMonotonicNanos() + backgroundNanos);
+        runMaintenance();
+        writtenConnectionCount = client.sendRequests(true);
+    }
+
+    private long choosePeriodNanos() {
+        if (batching) {
+            int factor = HashCommon.nextPowerOfTwo(Math.max(1, writtenConnectionCount));
+            return Math.min(maxFlushIntervalNanos, factor * WRITE_INTERVAL_NANOS);
+        }
+        return scheduler.getPodKeys().isEmpty() ? RunningClock.MAX_TICK_NANOS : MAINTENANCE_INTERVAL_NANOS;
+    }
+
+    private void runMaintenance() {
+        if (!batching || clock.getNanos() >= nextMaintenanceNanos) {
+            nextMaintenanceNanos = clock.getNanos() + MAINTENANCE_INTERVAL_NANOS;
+            client.maintainConnections();
+        }
+        if (NANOSECONDS.toSeconds(clock.getNanos()) != currentSecond) {
+            currentSecond = NANOSECONDS.toSeconds(clock.getNanos());
+            double meanDemand = router.getLoops().stream()
+                    .mapToInt(loop -> loop.spreader.getDemandPerSecond())
+                    .average()
+                    .orElseThrow();
+            spreader.endSecond(meanDemand, scheduler.getPodKeys());
+        }
     }
 }

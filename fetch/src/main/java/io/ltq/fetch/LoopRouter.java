@@ -1,27 +1,26 @@
 package io.ltq.fetch;
 
 import io.ltq.fetch.pod.PodLocator;
-import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/**
- * Assigns each pod to one event loop, under the current policy. With many origins, an origin's pods share a loop and
- * so its connections, which makes batches larger. With few, pods are hashed so that all loops work. Thread-safe.
- */
+/** Keeps the locator and the routes of the current policy, and the event loops to which they lead. Thread-safe. */
 final class LoopRouter {
-    private static final int MIN_ORIGINS_PER_LOOP = 2;
+    /** What follows from one instance of the policy. */
+    record Routing(FetchPolicy suppliedPolicy, PodLocator locator, LoopRoutes routes) {}
 
     private final List<FetchLoop> loops = new ArrayList<>();
     private final Supplier<FetchPolicy> policySupplier;
-    private volatile PodLocator locator;
-    private volatile FetchPolicy suppliedPolicy;
+    private final int loopCount;
+    private volatile Routing routing;
 
-    LoopRouter(Supplier<FetchPolicy> policySupplier) {
+    LoopRouter(Supplier<FetchPolicy> policySupplier, int loopCount) {
         this.policySupplier = policySupplier;
-        suppliedPolicy = policySupplier.get();
-        locator = PodLocator.of(suppliedPolicy);
+        this.loopCount = loopCount;
+        FetchPolicy policy = policySupplier.get();
+        PodLocator locator = PodLocator.of(policy);
+        routing = new Routing(policy, locator, new LoopRoutes(loopCount, locator.getNamedOriginCount()));
     }
 
     /** Registers a loop, before any request is routed. */
@@ -33,32 +32,24 @@ final class LoopRouter {
         return loops;
     }
 
-    @SuppressWarnings("ReferenceEquality") // This runs before every write; the supplier's instance marks a change.
     PodLocator getLocator() {
-        if (suppliedPolicy == policySupplier.get()) {
-            return locator;
-        }
-        synchronized (this) {
-            FetchPolicy policy = policySupplier.get();
-            if (!locator.getPolicy().equals(policy)) {
-                locator = PodLocator.of(policy);
-            }
-            suppliedPolicy = policy;
-            return locator;
-        }
+        return getRouting().locator();
     }
 
-    /** Returns the index of the loop that decides where the pod's state lives. */
-    int getHomeIndex(Waiter waiter) {
-        return isRoutedByOrigin(waiter) ? waiter.getLocation().originIndex() % loops.size() : getHashIndex(waiter);
+    @SuppressWarnings("ReferenceEquality") // This runs before every write; the supplier's instance marks a change.
+    Routing getRouting() {
+        Routing current = routing;
+        return current.suppliedPolicy() == policySupplier.get() ? current : updateRouting();
     }
 
-    boolean isRoutedByOrigin(Waiter waiter) {
-        return waiter.getLocator().getNamedOriginCount() >= MIN_ORIGINS_PER_LOOP * loops.size()
-                && waiter.getLocation().originIndex() >= 0;
-    }
-
-    int getHashIndex(Waiter waiter) {
-        return waiter.getLocation().shard() % loops.size();
+    private synchronized Routing updateRouting() {
+        FetchPolicy policy = policySupplier.get();
+        FetchPolicy previousPolicy = routing.suppliedPolicy();
+        PodLocator locator = policy.equals(previousPolicy) ? routing.locator() : PodLocator.of(policy);
+        LoopRoutes routes = policy.podPatterns().equals(previousPolicy.podPatterns())
+                ? routing.routes()
+                : new LoopRoutes(loopCount, locator.getNamedOriginCount());
+        routing = new Routing(policy, locator, routes);
+        return routing;
     }
 }

@@ -61,17 +61,18 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
             TimeSource timeSource,
             Function<EventLoop, HostResolver> resolverFactory) {
         this.timeSource = timeSource;
-        router = new LoopRouter(policySupplier);
+        int loopCount =
+                (int) StreamSupport.stream(eventLoops.spliterator(), false).count();
+        router = new LoopRouter(policySupplier, loopCount);
         resources = new ClientResources(config);
-        cacheBudget = new CacheBudget(config.cacheBytes(), (int)
-                StreamSupport.stream(eventLoops.spliterator(), false).count());
+        cacheBudget = new CacheBudget(config.cacheBytes(), loopCount);
         FetchLoop.SharedParts shared = new FetchLoop.SharedParts(config, router, authority, cacheBudget, timeSource);
         List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
             Connector connector = new Connector(eventLoop, resolverFactory.apply(eventLoop), resources);
             connectors.add(connector);
-            router.addLoop(new FetchLoop(eventLoop, connector, shared));
+            router.addLoop(new FetchLoop(router.getLoops().size(), eventLoop, connector, shared));
         }
         credentials = new CredentialRegistry(new IssuerHttpClient(connectors.get(0), router::getLocator), timeSource);
         router.getLoops().forEach(FetchLoop::startTicks);

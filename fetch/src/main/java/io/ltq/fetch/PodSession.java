@@ -16,7 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a query's requests into one batch per event loop. */
+/** Collects a query's requests into one foreground and one background batch per event loop. */
 final class PodSession implements FetchSession {
     private final Requester requester;
     private final FetchListener listener;
@@ -36,7 +36,7 @@ final class PodSession implements FetchSession {
         this.listener = listener;
         this.router = router;
         this.timeSource = timeSource;
-        batches = new ArrayList<>(Collections.nCopies(router.getLoops().size(), null));
+        batches = new ArrayList<>(Collections.nCopies(2 * router.getLoops().size(), null));
     }
 
     @Override
@@ -47,23 +47,24 @@ final class PodSession implements FetchSession {
                     requestId, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0, DocumentUrl.describeRejection(iri)));
             return;
         }
-        Waiter waiter = new Waiter(requester, requestId, url, router.getLocator(), priority);
+        LoopRouter.Routing routing = router.getRouting();
+        Waiter waiter = new Waiter(requester, requestId, url, routing.locator(), priority);
         waiter.setRequestedIri(iri);
-        int loopIndex = router.getHomeIndex(waiter);
-        List<Waiter> batch = batches.get(loopIndex);
+        int batchIndex = 2 * routing.routes().getLoopIndex(waiter.getLocation()) + (priority.isBackground() ? 1 : 0);
+        List<Waiter> batch = batches.get(batchIndex);
         if (batch == null) {
             batch = new ArrayList<>();
-            batches.set(loopIndex, batch);
+            batches.set(batchIndex, batch);
         }
         batch.add(waiter);
     }
 
     @Override
     public void flushRequests() {
-        for (int loopIndex = 0; loopIndex < batches.size(); loopIndex++) {
-            List<Waiter> batch = batches.set(loopIndex, null);
+        for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+            List<Waiter> batch = batches.set(batchIndex, null);
             if (batch != null) {
-                router.getLoops().get(loopIndex).submitWaiters(batch);
+                router.getLoops().get(batchIndex / 2).submitWaiters(batch);
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.ltq.fetch;
 
 import io.ltq.fetch.schedule.Waiter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -10,29 +9,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Passes submitted waiters to an event loop in batches, within a time budget per tick. Other threads can submit faster than
- * an overloaded loop accepts, and that must not keep the loop from sending requests and reading responses.
+ * Passes submitted waiters of one priority class to an event loop in batches, for a bounded time per call. Other threads can
+ * submit faster than an overloaded loop accepts, and that must not keep the loop from sending requests and reading responses.
  * Confined to that loop, except where a method says otherwise.
  */
 final class WaiterInbox {
-    private static final int BATCH_SIZE = 128;
-    /** For how long after a tick new waiters are accepted. */
-    private static final long ACCEPT_WINDOW_NANOS = RunningClock.MAX_TICK_NANOS;
-    /**
-     * The shares of a tick's period for accepting background requests, which is about a fifth of their total cost. They make
-     * a backlog wait here, where other requests pass it, instead of in the sockets. See journal/thread-layout.md.
-     */
-    private static final double BACKGROUND_SHARE = 0.5;
-
-    private static final double SATURATED_BACKGROUND_SHARE = 0.2;
+    /** Large enough to overlap cache misses, and small enough to stay in the first-level cache. */
+    private static final int BATCH_SIZE = 64;
 
     private final RunningClock clock;
     private final Consumer<List<Waiter>> batchConsumer;
     private final Queue<List<Waiter>> submissions = new ConcurrentLinkedQueue<>();
-    private final Queue<Waiter> backgroundWaiters = new ArrayDeque<>();
-    private final List<Waiter> batch = new ArrayList<>();
+    private final List<Waiter> batch = new ArrayList<>(BATCH_SIZE);
     private final AtomicInteger backlogCount = new AtomicInteger();
-    private long acceptUntilNanos;
+
+    /** The number of waiters of the first submission that have been passed on. */
+    private int acceptedCount;
 
     /** {@code batchConsumer} must not retain its argument. */
     WaiterInbox(RunningClock clock, Consumer<List<Waiter>> batchConsumer) {
@@ -40,7 +32,7 @@ final class WaiterInbox {
         this.batchConsumer = batchConsumer;
     }
 
-    /** Thread-safe. */
+    /** Takes a non-empty list. Thread-safe. */
     void addWaiters(List<Waiter> waiters) {
         backlogCount.addAndGet(waiters.size());
         submissions.add(waiters);
@@ -51,53 +43,34 @@ final class WaiterInbox {
         return backlogCount.get();
     }
 
-    /** Returns whether {@link #acceptSubmissions} has work before the next tick. */
-    boolean hasAcceptableSubmissions() {
-        return !submissions.isEmpty() && clock.getMonotonicNanos() - acceptUntilNanos < 0;
+    boolean isEmpty() {
+        return submissions.isEmpty();
     }
 
-    /** With {@code batching}, background waiters are left for the next tick. */
-    void acceptSubmissions(boolean batching) {
-        while (hasAcceptableSubmissions()) {
-            for (Waiter waiter : submissions.remove()) {
-                if (batching && waiter.isBackground()) {
-                    backgroundWaiters.add(waiter);
-                } else {
-                    addToBatch(waiter);
-                }
+    /** Passes batches on until none is left or the monotonic clock reaches {@code deadlineNanos}. */
+    void acceptWaiters(long deadlineNanos) {
+        while (!isEmpty() && clock.getMonotonicNanos() - deadlineNanos < 0) {
+            fillBatch();
+            backlogCount.addAndGet(-batch.size());
+            try {
+                batchConsumer.accept(batch);
+            } finally {
+                batch.clear();
             }
-        }
-        flushBatch();
-    }
-
-    /** Renews the budgets and uses them. {@code saturated} is whether the tick, of {@code periodNanos}, began late. */
-    void runTick(boolean batching, long periodNanos, boolean saturated) {
-        clock.updateTime();
-        acceptUntilNanos = clock.getMonotonicNanos() + ACCEPT_WINDOW_NANOS;
-        acceptSubmissions(batching);
-        clock.updateTime();
-        long deadlineNanos = clock.getMonotonicNanos()
-                + (long) (periodNanos * (saturated ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE));
-        while (!backgroundWaiters.isEmpty() && clock.getMonotonicNanos() - deadlineNanos < 0) {
-            addToBatch(backgroundWaiters.remove());
-        }
-        flushBatch();
-    }
-
-    private void addToBatch(Waiter waiter) {
-        batch.add(waiter);
-        if (batch.size() == BATCH_SIZE) {
-            flushBatch();
             clock.updateTime();
         }
     }
 
-    private void flushBatch() {
-        backlogCount.addAndGet(-batch.size());
-        try {
-            batchConsumer.accept(batch);
-        } finally {
-            batch.clear();
+    private void fillBatch() {
+        for (List<Waiter> first = submissions.peek(); first != null; first = submissions.peek()) {
+            for (; acceptedCount < first.size(); acceptedCount++) {
+                if (batch.size() == BATCH_SIZE) {
+                    return;
+                }
+                batch.add(first.get(acceptedCount));
+            }
+            submissions.remove();
+            acceptedCount = 0;
         }
     }
 }

@@ -10,6 +10,7 @@ import io.ltq.fetch.TestServer.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,35 @@ class DirectOriginTest extends LoopbackFixture {
                             - server.calls.get(index - 10).arrivalNanos())
                     .isGreaterThan(MILLISECONDS.toNanos(1000));
         }
+    }
+
+    /** The clock stands still until a PING can have been answered, and stops again before an overdue one would free a permit. */
+    @Test
+    void confirmsRequestsOfQuietConnectionAtOnce() {
+        AtomicLong nowMs = new AtomicLong();
+        AtomicLong maxMs = new AtomicLong();
+        timeSource = new TimeSource() {
+            @Override
+            public long getNanos() {
+                return MILLISECONDS.toNanos(nowMs.updateAndGet(timeMs -> Math.min(timeMs + 5, maxMs.get())));
+            }
+
+            @Override
+            public long getEpochMillis() {
+                return 0;
+            }
+        };
+        TestServer server = startServer(Protocol.HTTP_2, call -> {});
+        setDirectOrigin(server.getOrigin());
+        startQuery(createUrls(11, index -> server.getOrigin() + "/pod/" + index), null);
+        await().during(Duration.ofMillis(300)).until(() -> server.calls.size() == 10);
+
+        maxMs.set(1000);
+        await().until(() -> nowMs.get() == maxMs.get());
+        server.calls.get(0).sendTurtle();
+        maxMs.set(1190);
+
+        await().until(() -> server.calls.size() == 11);
     }
 
     private void setDirectOrigin(String origin) {

@@ -29,6 +29,10 @@ final class Advice {
             suggestions.add("A bearer token goes only to listed origins. If you trust them, " + policyAdvice
                     + formatOriginOptions("--bearer-origin", manifest.get(), Reason.CREDENTIAL_WITHHELD));
         }
+        if (hasReason(end, Reason.ANONYMOUS_COPY)) {
+            suggestions.add("Busy pods were read anonymously. If their public documents are the same for every reader, "
+                    + policyAdvice + formatOriginOptions("--uniform-origin", manifest.get(), Reason.ANONYMOUS_COPY));
+        }
         if (hasReason(end, Reason.CREDENTIAL_REJECTED)) {
             suggestions.add("A pod rejected the credential. Check whether it has expired.");
         }

@@ -21,6 +21,8 @@ import io.ltq.engine.execution.EngineConfig;
 import io.ltq.fetch.FetchOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -78,6 +80,13 @@ public final class QueryCommand implements Callable<Integer> {
             description = "Also print the compiled rule, the operators, the probe orders and the timings.")
     private boolean explain;
 
+    @Option(
+            names = "--request-rate",
+            paramLabel = "ORIGIN=RATE",
+            description =
+                    "Requests per second for each pod of this origin, from 1 to 1000 (default: 10). Raise it only for a server of your own.")
+    private Map<String, Integer> requestRates = new HashMap<>();
+
     @Mixin(name = "fetch")
     private final FetchOptions fetchOptions = new FetchOptions();
 
@@ -101,8 +110,8 @@ public final class QueryCommand implements Callable<Integer> {
         String token = serverOptions.readToken();
         QueryRequest request = requestOptions.createRequest(
                 credential == null && token != null ? new PodCredential.Bearer(token) : credential);
-        try (EmbeddedEngine engine =
-                new EmbeddedEngine(fetchOptions.toPolicy(), fetchOptions.toConfig(), EngineConfig.DEFAULT)) {
+        try (EmbeddedEngine engine = new EmbeddedEngine(
+                fetchOptions.toPolicy(), fetchOptions.toConfig(), EngineConfig.DEFAULT, requestRates)) {
             EmbeddedQuery query = engine.submitQuery(request);
             return printExecution(new Execution(query, id -> query.getManifest(), id -> query.getExplanation()));
         }
@@ -110,6 +119,10 @@ public final class QueryCommand implements Callable<Integer> {
 
     private int runOnCluster(@Nullable PodCredential credential) {
         rejectFetchOptions();
+        if (!requestRates.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--request-rate has no effect with --server; a cluster sends each pod at most 10 requests per second");
+        }
         LtqClient client = serverOptions.createClient().withPodCredential(credential);
         Function<String, String> explanationById =
                 id -> Objects.requireNonNullElse(client.getStatus(id).explanation(), "");

@@ -2,7 +2,9 @@ package io.ltq.fetch.cache;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -10,6 +12,7 @@ import io.ltq.fetch.pod.OriginRules;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +31,12 @@ public final class ResponseCache {
     private static final class Entry {
         final DocumentUrl url;
         final PodResponse response;
-        final int byteCount;
         final long expiryNanos;
+        int byteCount;
+
+        /** The document as the latest reader's query needs it. */
+        FetchResult.@Nullable Fetched projected;
+
         boolean wasRead;
 
         Entry(DocumentUrl url, PodResponse response, long nowNanos) {
@@ -82,6 +89,26 @@ public final class ResponseCache {
         }
         entry.wasRead = true;
         return entry.response;
+    }
+
+    /**
+     * Returns the document that {@link #findResponse} has just found, as {@code projector} reduces it to
+     * {@code predicates}. The queries of one template thus share the parse, and do not read the body.
+     */
+    public FetchResult.Fetched projectDocument(
+            DocumentUrl url, CredentialScope scope, PredicateSet predicates, Supplier<FetchResult.Fetched> projector) {
+        Entry entry = entries.get(computeKey(url, scope));
+        if (entry.projected != null && predicates.equals(entry.projected.projection())) {
+            return entry.projected;
+        }
+        FetchResult.Fetched projected = projector.get();
+        if (projected.projection() != null) {
+            countEntry(entry, -1);
+            entry.byteCount += projected.body().length - (entry.projected == null ? 0 : entry.projected.body().length);
+            entry.projected = projected;
+            countEntry(entry, 1);
+        }
+        return projected;
     }
 
     /** Stores {@code response}, unless the stored one's request was sent later. */

@@ -25,6 +25,9 @@ import java.util.List;
  */
 final class Http2Connection extends Connection implements Http2Parser.Listener {
     private static final int MAX_WRITE_BYTES = 48 * 1024;
+
+    /** With this many streams, a response to a later request confirms an arrival about as soon as a PING would. */
+    private static final int SELF_CONFIRMING_STREAM_COUNT = 1024;
     /** A peer that provokes this many bytes of acknowledgements without reading them is disconnected. */
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
 
@@ -80,6 +83,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
             if (written.isEmpty()) {
                 requests.release();
                 break;
+            }
+            if (queue.isEmpty() && needsPromptPing() && liveness.tryBeginPing(client.clock.getNanos())) {
+                Http2Frames.writePing(requests);
             }
             if (!corked) {
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
@@ -251,6 +257,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     public void onPing(long data, boolean isAcknowledgement) {
         if (isAcknowledgement) {
             liveness.recordPingAck(client.clock.getNanos());
+            if (needsPromptPing() && liveness.hasUnconfirmedRequest(client.clock.getNanos())) {
+                sendPing();
+            }
         } else {
             sendControlFrame(Http2Frames.writePingAck(data, channel.alloc().ioBuffer()));
         }
@@ -340,6 +349,11 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
             queue.addFirst(deferred.removeFirst());
         }
         return output;
+    }
+
+    /** At a direct origin, a permit's second counts from the confirmation of its request. */
+    private boolean needsPromptPing() {
+        return direct && streams.size() < SELF_CONFIRMING_STREAM_COUNT;
     }
 
     private void sendPing() {

@@ -87,6 +87,10 @@ final class OriginPool {
         }
     }
 
+    boolean isMultiplexed() {
+        return multiplexed;
+    }
+
     boolean isExclusive() {
         return sharedPool != null;
     }

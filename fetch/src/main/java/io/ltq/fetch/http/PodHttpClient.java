@@ -96,14 +96,22 @@ public final class PodHttpClient implements AutoCloseable {
         pool.addExchange(exchange);
     }
 
-    /** Sends requests and opens connections. Without {@code flushBatches}, pools with connections go on collecting. */
-    public void sendRequests(boolean flushBatches) {
+    /**
+     * Sends requests and opens connections. Without {@code flushBatches}, pools with connections go on collecting. Returns the
+     * number of HTTP/2 pools that had collected requests, which is that of the packets that a longer batch would share.
+     */
+    public int sendRequests(boolean flushBatches) {
+        int multiplexedCount = 0;
         while (!unbatchedPools.isEmpty() || (flushBatches && !batchingPools.isEmpty())) {
-            dispatchPool(unbatchedPools.isEmpty() ? batchingPools.remove() : unbatchedPools.remove());
+            boolean isBatch = unbatchedPools.isEmpty();
+            OriginPool pool = isBatch ? batchingPools.remove() : unbatchedPools.remove();
+            multiplexedCount += isBatch && pool.isMultiplexed() ? 1 : 0;
+            dispatchPool(pool);
         }
         while (flushBatches && !unflushedChannels.isEmpty()) {
             unflushedChannels.remove().flush();
         }
+        return multiplexedCount;
     }
 
     /** Probes connections, closes idle ones that have expired or are needed elsewhere, and lets waiting pools connect. */

@@ -6,6 +6,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SendAuthority;
 
 /**
  * Spaces a pod's background requests. A used permit is gone for over a second, so the order of a queue does not protect a
@@ -52,8 +53,9 @@ final class BackgroundPacer {
     void recordRequest(Pod pod) {
         if (isActive()) {
             long nowNanos = clock.getNanos();
-            long nextNanos = Math.max(pod.nextBackgroundNanos, nowNanos - INTERVAL_NANOS) + INTERVAL_NANOS;
-            pod.nextBackgroundNanos = Math.min(nextNanos, nowNanos + 2 * INTERVAL_NANOS);
+            long intervalNanos = INTERVAL_NANOS * SendAuthority.POD_PERMIT_COUNT / pod.limiter.getRequestRate();
+            long nextNanos = Math.max(pod.nextBackgroundNanos, nowNanos - intervalNanos) + intervalNanos;
+            pod.nextBackgroundNanos = Math.min(nextNanos, nowNanos + 2 * intervalNanos);
         }
     }
 

@@ -62,8 +62,12 @@ final class Pod {
     /** Written by {@link RequestDispatcher}: the earliest time for the next request that is {@link PodRequest#paced}. */
     long nextPacedNanos;
 
-    /** Written by {@link StragglerMonitor}; 0 before the first response. */
+    // Written by StragglerMonitor.
+    /** 0 before the first response. */
     long lastResponseNanos;
+
+    /** The time before which no open exchange needs a check; reset with the last of them. */
+    long nextCheckNanos = Long.MAX_VALUE;
 
     /** The open requests, chained by their URL's hash. One table for all pods would cost a cache miss per access. */
     private @Nullable PodRequest[] buckets = new PodRequest[INITIAL_BUCKET_COUNT];
@@ -150,13 +154,17 @@ final class Pod {
             }
         }
         exchange.nextOpen = null;
+        if (firstExchange == null) {
+            nextCheckNanos = Long.MAX_VALUE;
+        }
+    }
+
+    boolean hasExchanges() {
+        return firstExchange != null;
     }
 
     /** Returns a copy of the list of open exchanges, because ending one can reset a connection and so end others. */
     List<PodExchange> listExchanges() {
-        if (firstExchange == null) {
-            return List.of();
-        }
         List<PodExchange> exchanges = new ArrayList<>();
         for (PodExchange exchange = firstExchange; exchange != null; exchange = exchange.nextOpen) {
             exchanges.add(exchange);

@@ -142,6 +142,7 @@ final class PodExchange implements Exchange {
     public void prefetchState(Prefetcher prefetcher) {
         request.pod.prefetchState(prefetcher);
         request.prefetchWaiter(prefetcher);
+        handlers.responses().prefetchHints(request.url, prefetcher);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.rdf.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -114,6 +115,14 @@ final class PodQueue {
         background.removeIf(BackgroundEntry::isObsolete);
         background.forEach(entry -> requests.add(entry.request()));
         return requests;
+    }
+
+    void prefetchNext(Prefetcher prefetcher) {
+        BackgroundEntry next = background.peek();
+        if (next != null) {
+            prefetcher.consumeValue(next.request().url.text().length());
+            next.request().prefetchWaiter(prefetcher);
+        }
     }
 
     private @Nullable BackgroundEntry peekBackground() {

@@ -15,7 +15,9 @@ import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class PodScheduler {
     private final TimingWheel wheel = new TimingWheel();
     private final DemandMeter demand = new DemandMeter();
     private final Prefetcher prefetcher = new Prefetcher();
+    private final List<Pod> duePods = new ArrayList<>();
     private final PodTable pods;
     private final WaiterOutcomes outcomes;
     private final CacheRefresher refresher;
@@ -82,7 +85,10 @@ public final class PodScheduler {
             prefetcher.consumeValue(waiter.requester.context.fetchTimeoutMs() + waiter.scope.hashCode());
         }
         for (Waiter waiter : waiters) {
-            coalescer.prefetchHints(waiter.url, prefetcher);
+            coalescer.prefetchHistory(waiter.url, prefetcher);
+        }
+        for (Waiter waiter : waiters) {
+            coalescer.prefetchStored(waiter.url, prefetcher);
         }
         for (Waiter waiter : waiters) {
             Pod pod = pods.findPod(waiter.location.podKey());
@@ -129,15 +135,22 @@ public final class PodScheduler {
 
     /** Handles the timeouts, free permits and reviews that are due. */
     public void runTimers() {
-        wheel.runDuePods(clock.getNanos(), this::servicePod);
+        while (wheel.pollDuePods(clock.getNanos(), duePods)) {
+            try {
+                prefetchDuePods();
+                duePods.forEach(this::servicePod);
+            } finally {
+                duePods.clear();
+            }
+        }
         demand.advanceTime(clock.getNanos());
         refresher.refreshDueDocuments();
         cache.evictResponses();
     }
 
-    /** Returns whether this scheduler holds the permits of the pod {@code podKey}. */
-    public boolean containsPod(String podKey) {
-        return pods.findPod(podKey) != null;
+    /** Returns a view of the keys of the pods whose permits this scheduler holds. */
+    public Set<String> getPodKeys() {
+        return pods.getKeys();
     }
 
     public int getDemandPerSecond() {
@@ -184,8 +197,21 @@ public final class PodScheduler {
         }
     }
 
+    private void prefetchDuePods() {
+        for (Pod pod : duePods) {
+            pod.prefetchState(prefetcher);
+        }
+        for (Pod pod : duePods) {
+            if (pod.queue != null) {
+                pod.queue.prefetchNext(prefetcher);
+            }
+        }
+    }
+
     private void servicePod(Pod pod) {
-        stragglers.checkExchanges(pod, this::sendHedge);
+        if (pod.hasExchanges()) {
+            stragglers.checkExchanges(pod, this::sendHedge);
+        }
         pauses.releaseWaiters(pod);
         if (pod.queue != null) {
             dispatcher.serviceQueue(pod, pod.queue);

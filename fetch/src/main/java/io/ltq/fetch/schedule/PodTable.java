@@ -2,8 +2,10 @@ package io.ltq.fetch.schedule;
 
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.PodLocation;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The pods of one event loop that are in use. Confined to that loop. */
@@ -34,6 +36,10 @@ final class PodTable {
             pod.location = location;
         }
         return pod;
+    }
+
+    Set<String> getKeys() {
+        return Collections.unmodifiableSet(pods.keySet());
     }
 
     void removePod(Pod pod) {

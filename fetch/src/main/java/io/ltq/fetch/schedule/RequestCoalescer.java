@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
@@ -58,8 +59,11 @@ final class RequestCoalescer {
         history = new UrlHistory(clock);
     }
 
-    void prefetchHints(DocumentUrl url, Prefetcher prefetcher) {
+    void prefetchHistory(DocumentUrl url, Prefetcher prefetcher) {
         history.prefetchSlot(url, prefetcher);
+    }
+
+    void prefetchStored(DocumentUrl url, Prefetcher prefetcher) {
         cache.prefetchSlot(url, prefetcher);
     }
 
@@ -169,14 +173,19 @@ final class RequestCoalescer {
     }
 
     private void serveWaiter(Waiter waiter, PodResponse response) {
+        serveWaiter(waiter, response, response.result());
+    }
+
+    /** {@code result} is that of {@code response}, or a projection of it. */
+    private void serveWaiter(Waiter waiter, PodResponse response, FetchResult result) {
         if (waiter.priority.isNearSeed()) {
             refresher.recordUse(waiter, response);
         }
         if (waiter.acceptsAnonymousCopy && !response.scope().equals(waiter.scope) && !response.canStandIn()) {
             counters.addCount(FetchCounter.ANONYMOUS_COPIES, 1);
-            outcomes.completeWaiter(waiter, ((FetchResult.Fetched) response.result()).asAnonymousCopy());
+            outcomes.completeWaiter(waiter, ((FetchResult.Fetched) result).asAnonymousCopy());
         } else {
-            outcomes.completeWaiter(waiter, response.result());
+            outcomes.completeWaiter(waiter, result);
         }
     }
 
@@ -190,7 +199,16 @@ final class RequestCoalescer {
             return false;
         }
         counters.addCount(FetchCounter.CACHE_HITS, 1);
-        serveWaiter(waiter, stored);
+        PredicateSet predicates = waiter.getPredicates();
+        if (predicates != null && stored.result() instanceof FetchResult.Fetched document) {
+            serveWaiter(
+                    waiter,
+                    stored,
+                    cache.projectDocument(
+                            waiter.url, scope, predicates, () -> outcomes.projectDocument(waiter, document)));
+        } else {
+            serveWaiter(waiter, stored);
+        }
         return true;
     }
 

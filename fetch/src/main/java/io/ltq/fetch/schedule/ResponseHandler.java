@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -9,6 +10,7 @@ import io.ltq.fetch.cache.ResponseInterpreter.SentRequest;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.ResponseHead;
+import io.ltq.fetch.pod.DocumentUrl;
 
 /** Turns the end of an exchange into a retry or a published response. Confined to the scheduler's event loop. */
 final class ResponseHandler {
@@ -24,6 +26,10 @@ final class ResponseHandler {
         this.retries = retries;
         this.discovery = discovery;
         this.coalescer = coalescer;
+    }
+
+    void prefetchHints(DocumentUrl url, Prefetcher prefetcher) {
+        coalescer.prefetchHistory(url, prefetcher);
     }
 
     /** Returns whether the body is needed. If not, the request has ended. */

@@ -68,11 +68,20 @@ final class StragglerMonitor {
         long dueNanos =
                 exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos);
         long nowNanos = clock.getNanos();
-        wheel.schedulePod(request.pod, Math.max(dueNanos, nowNanos + (nowNanos - dueNanos) / RECHECK_DIVISOR));
+        // The sessions of a request with a long timeout may close meanwhile.
+        long waitNanos =
+                Math.min(ABANDON_NANOS, Math.max(dueNanos - nowNanos, (nowNanos - dueNanos) / RECHECK_DIVISOR));
+        request.pod.nextCheckNanos = Math.min(request.pod.nextCheckNanos, nowNanos + waitNanos);
+        wheel.schedulePod(request.pod, request.pod.nextCheckNanos);
     }
 
     /** Applies the timeouts that are due, and passes each request that is due for a hedge to {@code hedgeSender}. */
     void checkExchanges(Pod pod, Consumer<PodRequest> hedgeSender) {
+        if (clock.getNanos() < pod.nextCheckNanos) {
+            wheel.schedulePod(pod, pod.nextCheckNanos);
+            return;
+        }
+        pod.nextCheckNanos = Long.MAX_VALUE;
         for (PodExchange exchange : pod.listExchanges()) {
             if (!requireNonNull(exchange.handle).isReceived()) {
                 checkExchange(exchange, exchange.handle, hedgeSender);
@@ -143,9 +152,7 @@ final class StragglerMonitor {
             exchange.hedged = true;
             hedgeSender.accept(request);
         }
-        if (request.hasWaiters() || ageNanos < ABANDON_NANOS) {
-            scheduleCheck(exchange);
-        }
+        scheduleCheck(exchange);
     }
 
     private void applyTimeouts(PodExchange exchange, Exchange.Handle handle) {

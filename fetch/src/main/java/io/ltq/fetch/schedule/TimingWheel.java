@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -34,17 +33,19 @@ final class TimingWheel {
         schedulePod(pod, (currentTick + BUCKET_COUNT) * TICK_NANOS);
     }
 
-    void runDuePods(long nowNanos, Consumer<Pod> action) {
-        while (currentTick < nowNanos / TICK_NANOS) {
-            ArrayDeque<Pod> bucket = getBucket(++currentTick);
-            while (!bucket.isEmpty()) {
-                Pod pod = bucket.remove();
-                if (pod.dueTick == currentTick) {
-                    pod.dueTick = currentTick - 1;
-                    action.accept(pod);
-                }
+    /** Advances by one tick and adds its pods to {@code duePods}. Returns false if {@code nowNanos} is in the current tick. */
+    boolean pollDuePods(long nowNanos, List<Pod> duePods) {
+        if (currentTick >= nowNanos / TICK_NANOS) {
+            return false;
+        }
+        ArrayDeque<Pod> bucket = getBucket(++currentTick);
+        for (Pod pod = bucket.poll(); pod != null; pod = bucket.poll()) {
+            if (pod.dueTick == currentTick) {
+                pod.dueTick = currentTick - 1;
+                duePods.add(pod);
             }
         }
+        return true;
     }
 
     private ArrayDeque<Pod> getBucket(long tick) {

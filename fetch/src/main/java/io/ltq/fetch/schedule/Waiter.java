@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -104,10 +105,6 @@ public final class Waiter {
         hasRequestedSpelling = iri.equals(url.text());
     }
 
-    public PodLocator getLocator() {
-        return locator;
-    }
-
     public PodLocation getLocation() {
         return location;
     }
@@ -157,6 +154,12 @@ public final class Waiter {
         long regularNanos = requester.context.deadlineNanos() - joinedAtNanos;
         long extensionNanos = Math.max(0, requester.getExtensionNanos(nowNanos) + Math.min(0, regularNanos));
         return nowNanos + delayNanos - joinedAtNanos <= Math.max(MIN_WAIT_NANOS, regularNanos) + extensionNanos;
+    }
+
+    /** Returns the predicates to which its document may be reduced, or null if it needs the body. */
+    @Nullable
+    PredicateSet getPredicates() {
+        return hasRequestedSpelling ? requester.context.predicates() : null;
     }
 
     long getTimeoutNanos() {

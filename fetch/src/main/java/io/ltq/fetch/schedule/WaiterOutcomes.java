@@ -3,12 +3,14 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,8 @@ final class WaiterOutcomes {
     private final RunningClock clock;
     private final FetchCounters counters;
     private final TripleBlockWriter blockWriter = new TripleBlockWriter();
+    private FetchResult.@Nullable Fetched lastDocument;
+    private FetchResult.@Nullable Fetched lastProjected;
 
     WaiterOutcomes(SchedulerHost host, RunningClock clock, FetchCounters counters) {
         this.host = host;
@@ -34,7 +38,11 @@ final class WaiterOutcomes {
                 waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;
         try {
             if (!waiter.requester.isClosed()) {
-                waiter.requester.listener.onResult(waiter.requestId, projectResult(waiter, reported));
+                waiter.requester.listener.onResult(
+                        waiter.requestId,
+                        reported instanceof FetchResult.Fetched document
+                                ? projectDocument(waiter, document)
+                                : reported);
             }
         } catch (RuntimeException e) {
             // Other sessions wait for the same response, and the caller is in the middle of updating their pod.
@@ -61,10 +69,21 @@ final class WaiterOutcomes {
     }
 
     /** Replaces a body, while it is in the processor's cache, with the triples that the waiter's query uses. */
-    private FetchResult projectResult(Waiter waiter, FetchResult result) {
-        return waiter.hasRequestedSpelling && result instanceof FetchResult.Fetched document
-                ? document.projectTriples(waiter.url.text(), waiter.requester.context.predicates(), blockWriter)
-                : result;
+    @SuppressWarnings("ReferenceEquality") // The waiters of one response are completed in a row, with one instance.
+    FetchResult.Fetched projectDocument(Waiter waiter, FetchResult.Fetched document) {
+        PredicateSet predicates = waiter.getPredicates();
+        if (predicates == null || document.projection() != null) {
+            return document;
+        }
+        if (document == lastDocument && lastProjected != null && predicates.equals(lastProjected.projection())) {
+            return lastProjected;
+        }
+        FetchResult.Fetched projected = document.projectTriples(waiter.url.text(), predicates, blockWriter);
+        if (projected.projection() != null) {
+            lastDocument = document;
+            lastProjected = projected;
+        }
+        return projected;
     }
 
     /** Ends a waiter without a result. */

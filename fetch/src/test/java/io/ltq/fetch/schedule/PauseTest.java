@@ -52,7 +52,8 @@ class PauseTest {
         pods.fetchDocument("alice", "/pod/doc");
         pods.runFor(5000);
 
-        assertThat(pods.scheduler.containsPod(SimulatedPods.ORIGIN + "/pod")).isFalse();
+        assertThat(pods.scheduler.getPodKeys().contains(SimulatedPods.ORIGIN + "/pod"))
+                .isFalse();
     }
 
     private void limitUsers(int seconds, String... users) {

@@ -69,7 +69,7 @@ class PodLimitTest {
 
         for (int pod = 0; pod < 3; pod++) {
             assertThat(faulty.getPeakArrivalCount("/pod" + pod)).isBetween(8, 10);
-            assertThat(faulty.scheduler.containsPod(SimulatedPods.ORIGIN + "/pod" + pod))
+            assertThat(faulty.scheduler.getPodKeys().contains(SimulatedPods.ORIGIN + "/pod" + pod))
                     .isFalse();
         }
         assertThat(demands)
@@ -114,6 +114,18 @@ class PodLimitTest {
         assertThat(demands).allMatch(Demand::isRead);
         assertThat(demands.subList(0, 10)).extracting(Demand::getWaitMs).containsOnly(100L);
         assertThat(pods.getPeakArrivalCount("/")).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 100})
+    void appliesTheRequestRateOfTheOrigin(int requestRate) {
+        pods.requestRate = requestRate;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 3 * requestRate);
+
+        pods.runFor(2400);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(pods.getPeakArrivalCount("/")).isEqualTo(requestRate);
     }
 
     @Test
@@ -281,7 +293,8 @@ class PodLimitTest {
             System.gc();
             return session.refersTo(null);
         });
-        assertThat(pods.scheduler.containsPod(SimulatedPods.ORIGIN + "/pod")).isTrue();
+        assertThat(pods.scheduler.getPodKeys().contains(SimulatedPods.ORIGIN + "/pod"))
+                .isTrue();
     }
 
     @Test

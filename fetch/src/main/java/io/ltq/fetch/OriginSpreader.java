@@ -1,0 +1,74 @@
+package io.ltq.fetch;
+
+import static java.util.Comparator.comparingInt;
+
+import io.ltq.fetch.pod.PodLocation;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relieves an event loop that has more than its share of a busy node's demand, by spreading the pods of its busiest origin
+ * over all loops. An origin stays spread.
+ *
+ * <p>Invariant: a pod's route changes only on the loop that it leaves, and only while that loop has no state for it. So no
+ * pod has state on two loops. Confined to its event loop, except where a method says otherwise.
+ */
+final class OriginSpreader {
+    /** Enough requests per second that batches stay large when they are divided among the loops. */
+    private static final int MIN_DEMAND = 4000;
+
+    private static final double MAX_DEMAND_TO_MEAN = 1.25;
+
+    private final Object2IntOpenHashMap<String> demandByOrigin = new Object2IntOpenHashMap<>();
+
+    /** The sets that this loop has passed to {@link LoopRoutes#spreadOrigin}, while they are not empty. */
+    private final List<Set<String>> retainedPodSets = new ArrayList<>();
+
+    /** The routes under which {@link #demandByOrigin} was counted. */
+    private @Nullable LoopRoutes routes;
+
+    private volatile int demandPerSecond;
+    private int demandCount;
+    private boolean wasOverloaded;
+
+    /** Counts a waiter that {@code currentRoutes} has brought to this loop. */
+    void recordDemand(PodLocation location, LoopRoutes currentRoutes) {
+        demandCount++;
+        if (!currentRoutes.equals(routes)) {
+            routes = currentRoutes;
+            demandByOrigin.clear();
+        }
+        if (currentRoutes.canSpread(location)) {
+            demandByOrigin.addTo(location.rules().origin(), 1);
+        }
+    }
+
+    /** Returns the demand of the previous second. Thread-safe. */
+    int getDemandPerSecond() {
+        return demandPerSecond;
+    }
+
+    /** Spreads an origin if the loop was overloaded in the last two seconds. {@code podKeys} are the loop's pods. */
+    void endSecond(double meanDemandPerSecond, Set<String> podKeys) {
+        retainedPodSets.forEach(retained -> retained.retainAll(podKeys));
+        retainedPodSets.removeIf(Set::isEmpty);
+        boolean isOverloaded = demandCount >= Math.max(MIN_DEMAND, MAX_DEMAND_TO_MEAN * meanDemandPerSecond);
+        if (isOverloaded && wasOverloaded && routes != null && !demandByOrigin.isEmpty()) {
+            String origin = Collections.max(demandByOrigin.keySet(), comparingInt(demandByOrigin::getInt));
+            Set<String> retained = ConcurrentHashMap.newKeySet();
+            podKeys.stream().filter(key -> key.startsWith(origin)).forEach(retained::add);
+            retainedPodSets.add(retained);
+            routes.spreadOrigin(origin, retained);
+            isOverloaded = false;
+        }
+        wasOverloaded = isOverloaded;
+        demandPerSecond = demandCount;
+        demandCount = 0;
+        demandByOrigin.clear();
+    }
+}
