@@ -191,6 +191,24 @@ class SolidInteropTest {
                 .contains(Reason.CREDENTIAL_REJECTED);
     }
 
+    /** The server converts both documents to TriG or Turtle if a request allows it, and labels both as Turtle. */
+    @Test
+    void readsNamedGraphsAndContextThatTheServerCouldConvert() throws IOException {
+        SolidUser bob = network.getUser("bob");
+        bob.putDocument("formats/graphs", "application/trig", "<#graph> { <#it> <urn:example:text> 'in a graph' }");
+        bob.putDocument("formats/context", "application/ld+json", """
+                {"@context": {"text": "urn:example:text"}}""");
+        bob.putDocument("formats/note", "application/json", """
+                {"@context": "context", "@id": "#it", "text": "with a context"}""");
+
+        Answer answer = runQuery(
+                createClient("bob"),
+                QueryRequest.newBuilder("SELECT ?text { ?it <urn:example:text> ?text } ORDER BY ?text")
+                        .setSeeds(List.of(server.getUrl("bob/formats/graphs"), server.getUrl("bob/formats/note"))));
+
+        assertThat(answer.texts()).as("%s", answer).containsExactly("in a graph", "with a context");
+    }
+
     @Test
     void ownerReadsWholePodWithFilesOfOtherTypes() throws IOException {
         SolidUser carol = network.getUser("carol");
