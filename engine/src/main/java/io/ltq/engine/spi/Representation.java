@@ -15,7 +15,7 @@ public enum Representation {
                     + "application/ld+json;q=0.7,application/rdf+xml;q=0.6,*/*;q=0.1,"
                     + "text/html;q=0,application/xhtml+xml;q=0,text/n3;q=0,application/n3;q=0"),
 
-    /** Whatever the server has, after it answered 406 to {@link #RDF}. */
+    /** Whatever the server has, after it could not provide {@link #RDF}. */
     ANY("#any", "*/*"),
 
     /** A remote JSON-LD context. Its body is returned whatever its media type, unless it links to a JSON-LD alternate. */

@@ -14,11 +14,12 @@ import io.ltq.engine.spi.Representation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One query's fetch session and the queues of its results. A document's request id is its index. A request is sent
- * again under the same id in two cases: for any representation after a 406, and with reserved space after the {@link
+ * again under the same id in two cases: for any representation after negotiation failed, and with reserved space after the {@link
  * BodyBudget} had none for its body. Confined to the query's thread, apart from {@link #receiveResult}.
  */
 final class Requester {
@@ -26,6 +27,8 @@ final class Requester {
     private static final int BACKGROUND_ID_OFFSET = 1 << 30;
 
     private static final int NOT_ACCEPTABLE_STATUS = 406;
+    private static final int SERVER_ERROR_STATUS = 500;
+    private static final Pattern CONVERTED_FILE = Pattern.compile("\\.(x?html?|n3)$");
 
     private final TermDictionary dictionary;
     private final FetchContext fetchContext;
@@ -100,7 +103,7 @@ final class Requester {
             releaseBody(requestId);
         }
         if (result instanceof FetchResult.Missed missed
-                && missed.httpStatus() == NOT_ACCEPTABLE_STATUS
+                && isNegotiationFailure(requestId, missed.httpStatus())
                 && anyRepresentationIds.add(requestId)) {
             repeatRequest(requestId);
             return false;
@@ -165,6 +168,13 @@ final class Requester {
                 || holdOrRefetch(requestId, fetched.body())) {
             (isBackground ? backgroundResults : foregroundResults).onResult(requestId, result);
         }
+    }
+
+    /** Node Solid Server answers 500 for a page that it cannot convert, such as an empty one. */
+    private boolean isNegotiationFailure(int documentIndex, int httpStatus) {
+        return httpStatus == NOT_ACCEPTABLE_STATUS
+                || (httpStatus == SERVER_ERROR_STATUS
+                        && CONVERTED_FILE.matcher(decodeUrl(documentIndex)).find());
     }
 
     private void repeatRequest(int requestId) {

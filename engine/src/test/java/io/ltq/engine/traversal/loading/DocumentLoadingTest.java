@@ -82,6 +82,17 @@ class DocumentLoadingTest {
     }
 
     @Test
+    void asksForPageThatTheServerFailedToConvert() {
+        web.putTurtle("a", "<a> :p <page.html>, <other> .");
+        web.setGenerator(path -> path.endsWith("#any")
+                ? new FetchResult.NotRdf("text/html")
+                : new FetchResult.Missed(Reason.HTTP_ERROR, 500));
+
+        assertThat(Simulation.summarizeManifest(runQuery()))
+                .isEqualTo(Map.of("a", "read", "page.html", "not_rdf", "other", "http_error"));
+    }
+
+    @Test
     void readsGenericXmlAndJsonOnlyIfTheyAreRdf() {
         linkMembers(3);
         web.putResponse("0", SimulatedWeb.createResponse("application/xml", """
