@@ -8,7 +8,7 @@ const markupSinks = ["innerHTML", "outerHTML", "insertAdjacentHTML"].map((proper
 }));
 
 export default defineConfig(
-  { ignores: ["typescript/dist"] },
+  { ignores: ["*/dist"] },
   eslint.configs.recommended,
   typescriptEslint.configs.strictTypeChecked,
   {

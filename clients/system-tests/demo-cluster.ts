@@ -8,16 +8,25 @@ import { after } from "node:test";
 import { scheduler } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const LAUNCHER = fileURLToPath(new URL("../../bin/ltq", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../bin/ltq", import.meta.url));
 const STARTUP_TIMEOUT_MS = 600_000;
 
-export interface DemoCluster {
+export interface ClusterAccess {
+  nodes: { id: string; url: string; pid: number }[];
+  operatorToken: string;
+}
+
+export interface DemoCluster extends ClusterAccess {
   /** Has the token and the homepage query in its fragment. */
   consoleUrl: string;
   dataDirectory: string;
-  nodes: { id: string; url: string; pid: number }[];
   userToken: string;
-  operatorToken: string;
+}
+
+interface Policy {
+  allowedOrigins: string[];
+  bearerOrigins: string[];
+  issuers: string[];
 }
 
 /** Runs `ltq demo --serve` until the test file ends, at the ports from LTQ_TEST_BASE_PORT on if that is set. */
@@ -43,23 +52,28 @@ export async function startDemoCluster(): Promise<DemoCluster> {
   };
 }
 
-/** Lets the cluster fetch from `origin` and send bearer tokens there. It returns when every node has the policy. */
-export async function allowOrigin(cluster: DemoCluster, origin: string): Promise<void> {
-  const requestPolicy = async (server: string, init?: RequestInit) => {
+/** Lets the cluster fetch from `origin` and send bearer tokens there. */
+export function allowOrigin(cluster: ClusterAccess, origin: string): Promise<void> {
+  return updatePolicy(cluster, (policy) => {
+    policy.allowedOrigins.push(origin);
+    policy.bearerOrigins.push(origin);
+  });
+}
+
+/** Returns when every node has the policy as `editPolicy` has changed it. */
+export async function updatePolicy(cluster: ClusterAccess, editPolicy: (policy: Policy) => unknown): Promise<void> {
+  const requestPolicy = async (server: string | undefined, init?: RequestInit) => {
     const headers = { Authorization: `Bearer ${cluster.operatorToken}` };
     const response = await fetch(new URL("/v1/cluster/policy", server), { ...init, headers });
     assert.equal(response.status, 200);
-    return (await response.json()) as { policy: { allowedOrigins: string[]; bearerOrigins: string[] } };
+    return (await response.json()) as { version: number; policy: Policy };
   };
-  const versionedPolicy = await requestPolicy(cluster.consoleUrl);
-  versionedPolicy.policy.allowedOrigins.push(origin);
-  versionedPolicy.policy.bearerOrigins.push(origin);
-  await requestPolicy(cluster.consoleUrl, { method: "PUT", body: JSON.stringify(versionedPolicy) });
+  const versionedPolicy = await requestPolicy(cluster.nodes[0]?.url);
+  editPolicy(versionedPolicy.policy);
+  await requestPolicy(cluster.nodes[0]?.url, { method: "PUT", body: JSON.stringify(versionedPolicy) });
   const signal = AbortSignal.timeout(60_000);
   for (const node of cluster.nodes) {
-    while (!(await requestPolicy(node.url, { signal })).policy.allowedOrigins.includes(origin)) {
-      await scheduler.wait(100);
-    }
+    while ((await requestPolicy(node.url, { signal })).version <= versionedPolicy.version) await scheduler.wait(100);
   }
 }
 

@@ -8,6 +8,7 @@ import {
   type SubmitOptions,
 } from "./options.js";
 import { formatQueryPath } from "./paths.js";
+import { OwnerCredentials, StreamCredential } from "./pod-credentials.js";
 import type { ClusterStatus, Manifest, Outcome, QueryRequest, QueryStatus, RowPage } from "./protocol.js";
 import { QueryStream } from "./query-stream.js";
 import { RetryingCall, type ApiRequest } from "./retrying-call.js";
@@ -17,6 +18,7 @@ import { ServerSelector } from "./server-selector.js";
 export class LtqClient {
   readonly #config: ClientConfig;
   readonly #selector: ServerSelector;
+  readonly #owners = new OwnerCredentials();
 
   constructor(options: ClientOptions) {
     this.#config = resolveOptions(options);
@@ -26,21 +28,23 @@ export class LtqClient {
   /** Returns the events of a new query, which is submitted when the iteration starts. */
   streamQuery(request: QueryRequest, options: SubmitOptions = {}): QueryStream {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
-    return new QueryStream(this.#createCall(options), { request, idempotencyKey });
+    const credential = new StreamCredential(request.podCredential, this.#config, this.#owners);
+    return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
   }
 
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id: string, options: ResumeOptions = {}): QueryStream {
-    return new QueryStream(this.#createCall(options), { id, podCredential: options.podCredential });
+    const credential = new StreamCredential(options.podCredential, this.#config, this.#owners);
+    return new QueryStream(this.#createCall(options), { id }, credential);
   }
 
   getStatus(id: string, options: CallOptions = {}): Promise<QueryStatus> {
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id) }, options);
   }
 
   /** Ends a running query as partial. Its open streams receive `end`. */
   cancelQuery(id: string, options: CallOptions = {}): Promise<QueryStatus> {
-    return this.#requestJson({ method: "DELETE", path: formatQueryPath(id) }, options);
+    return this.#requestJson({ method: "DELETE", queryId: id, path: formatQueryPath(id) }, options);
   }
 
   /** Returns the manifest of an ended query, with the entries that match both `outcomes` and `urlPrefix`. */
@@ -49,13 +53,13 @@ export class LtqClient {
     options: CallOptions & { outcomes?: readonly Outcome[]; urlPrefix?: string } = {},
   ): Promise<Manifest> {
     const filter = { outcome: options.outcomes?.join(","), urlPrefix: options.urlPrefix };
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id, "/manifest", filter) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id, "/manifest", filter) }, options);
   }
 
   /** Returns `limit` rows (default 20) of an ended query from index `start` of the final order. */
   getRows(id: string, options: CallOptions & { start?: number; limit?: number } = {}): Promise<RowPage> {
     const range = { start: options.start, limit: options.limit };
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id, "/rows", range) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id, "/rows", range) }, options);
   }
 
   /** Requires an operator's token. */
@@ -64,7 +68,7 @@ export class LtqClient {
   }
 
   #createCall(options: CallOptions): RetryingCall {
-    return new RetryingCall(this.#config, this.#selector, options);
+    return new RetryingCall(this.#config, this.#selector, this.#owners, options);
   }
 
   async #requestJson<T>(request: ApiRequest, options: CallOptions): Promise<T> {

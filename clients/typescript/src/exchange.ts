@@ -21,10 +21,10 @@ export class Exchange {
     return this.#timedOut;
   }
 
-  sendRequest(init: RequestInit, timeoutMs: number): Promise<Response> {
+  sendRequest(init: RequestInit, timeoutMs: number, fetchResponse = fetch): Promise<Response> {
     // Following a redirect would send the body, with its podCredential, to another origin.
     return this.#awaitNetwork(
-      fetch(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
+      fetchResponse(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
       timeoutMs,
     );
   }

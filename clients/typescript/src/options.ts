@@ -6,6 +6,13 @@ export interface ClientOptions {
   servers: readonly string[];
   /** Returns the user's JWT before every request. `refresh` is true if a node has just rejected the previous one. */
   getToken?: (context: { refresh: boolean }) => string | undefined | Promise<string | undefined>;
+  /** A `fetch` that signs requests, such as a Solid session's. It takes the place of `getToken`. */
+  fetch?: typeof fetch;
+  /**
+   * Returns the `podCredential` of queries that have none of their own. It is also called twice a second during a query,
+   * which gets a renewed one at once.
+   */
+  getPodCredential?: () => PodCredential | undefined | Promise<PodCredential | undefined>;
   /** The wait for a response; it doubles each time it expires. Default 5,000: a node holds a resume for up to 3 s. */
   responseTimeoutMs?: number;
   /** An event stream without data for this long is resumed. Default 1,500. */
@@ -33,7 +40,7 @@ export interface ResumeOptions extends CallOptions {
   podCredential?: PodCredential;
 }
 
-export type ClientConfig = Required<ClientOptions>;
+export type ClientConfig = Required<Omit<ClientOptions, "fetch">> & Pick<ClientOptions, "fetch">;
 
 /** setTimeout treats a greater delay as zero. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
@@ -43,6 +50,8 @@ export function resolveOptions(options: ClientOptions): ClientConfig {
   return {
     servers: options.servers.map(normalizeServerUrl),
     getToken: options.getToken ?? (() => undefined),
+    fetch: options.fetch,
+    getPodCredential: options.getPodCredential ?? (() => undefined),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5000, 1, MAX_TIMER_DELAY_MS),
     silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
     retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 60_000, 0, Infinity),

@@ -23,7 +23,8 @@ export interface Reachability {
 export type PodCredential =
   | { type: "bearer"; token: string }
   | { type: "dpop"; token: string; privateJwk: object }
-  | { type: "client_credentials"; issuer: string; clientId: string; clientSecret: string };
+  | { type: "client_credentials"; issuer: string; clientId: string; clientSecret: string }
+  | { type: "withheld" };
 
 export interface QueryRequest {
   query: string;

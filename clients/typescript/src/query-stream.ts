@@ -1,15 +1,8 @@
 import { parseJsonObject, splitLines, type Problem } from "./decoding.js";
 import { LtqError } from "./error.js";
 import { formatQueryPath, QUERIES_PATH } from "./paths.js";
-import type {
-  AcceptedEvent,
-  Bindings,
-  EndEvent,
-  PodCredential,
-  QueryEvent,
-  QueryRequest,
-  RowEvent,
-} from "./protocol.js";
+import type { StreamCredential } from "./pod-credentials.js";
+import type { AcceptedEvent, Bindings, EndEvent, QueryEvent, QueryRequest, RowEvent } from "./protocol.js";
 import { RankedList } from "./ranked-list.js";
 import type { ApiRequest, RetryingCall } from "./retrying-call.js";
 
@@ -19,8 +12,7 @@ export interface QueryResult extends Omit<AcceptedEvent, "type">, Omit<EndEvent,
 }
 
 /** A query to submit, or an existing one. */
-type StreamSource =
-  { request: QueryRequest; idempotencyKey: string } | { id: string; podCredential: PodCredential | undefined };
+type StreamSource = { request: QueryRequest; idempotencyKey: string } | { id: string };
 
 type WireEvent = QueryEvent | ({ type: "error" } & Problem);
 
@@ -30,13 +22,15 @@ type WireEvent = QueryEvent | ({ type: "error" } & Problem);
  */
 export class QueryStream implements AsyncIterable<QueryEvent> {
   readonly #call: RetryingCall;
+  readonly #credential: StreamCredential;
   readonly #rows = new RankedList<Bindings>();
   #source: StreamSource;
   #preview: readonly Bindings[] | undefined;
   #accepted: AcceptedEvent | undefined;
   #isStarted = false;
 
-  constructor(call: RetryingCall, source: StreamSource) {
+  constructor(call: RetryingCall, source: StreamSource, credential: StreamCredential) {
+    this.#credential = credential;
     this.#call = call;
     this.#source = source;
   }
@@ -61,8 +55,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     this.#isStarted = true;
     for (;;) {
       try {
-        yield* this.#readConnection();
-        return;
+        if (yield* this.#readConnection()) return;
       } catch (error) {
         await this.#call.prepareRetry(error);
       }
@@ -77,9 +70,11 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
 
-  async *#readConnection(): AsyncGenerator<QueryEvent, void> {
+  /** Returns true after `end`, and false in order to resume with a renewed credential. */
+  async *#readConnection(): AsyncGenerator<QueryEvent, boolean> {
     const isResume = "id" in this.#source;
-    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true, isResume }));
+    const request = await this.#createRequest();
+    const lines = splitLines(this.#call.sendRequest({ ...request, isEventStream: true, isResume }));
     for await (const line of lines) {
       const event = parseJsonObject(line) as WireEvent;
       if (event.type === "error") throw new LtqError(event.code, event.detail);
@@ -88,19 +83,23 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       if (event.type === "end") await lines.next().catch(() => undefined);
       this.#call.throwIfAborted();
       if (this.#applyEvent(event)) yield event;
-      if (event.type === "end") return;
+      if (event.type === "end") return true;
+      if (await this.#credential.isOutdated()) return false;
     }
     throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
   }
 
-  #createRequest(): ApiRequest {
+  async #createRequest(): Promise<ApiRequest> {
+    const podCredential = await this.#credential.selectCredential();
     if ("request" in this.#source) {
       const { request, idempotencyKey } = this.#source;
-      return { method: "POST", path: QUERIES_PATH, body: request, idempotencyKey };
+      return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
     }
-    const { id, podCredential } = this.#source;
-    const path = formatQueryPath(id, "/results", { offset: this.#rows.length });
-    return podCredential ? { method: "POST", path, body: { podCredential } } : { method: "GET", path };
+    const queryId = this.#source.id;
+    const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
+    return podCredential
+      ? { method: "POST", path, queryId, body: { podCredential } }
+      : { method: "GET", path, queryId };
   }
 
   /** Returns false for an event that the caller must not see: a repeated `accepted`, or one of an unknown type. */
@@ -109,9 +108,8 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       case "accepted":
         if (this.#accepted) return false;
         this.#accepted = event;
-        if ("request" in this.#source) {
-          this.#source = { id: event.id, podCredential: this.#source.request.podCredential };
-        }
+        this.#source = { id: event.id };
+        this.#credential.recordAcceptance(event.id);
         return true;
       case "row":
         this.#insertRow(event);

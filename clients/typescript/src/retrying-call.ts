@@ -2,6 +2,7 @@ import { joinChunks, parseProblem } from "./decoding.js";
 import { LtqError } from "./error.js";
 import { Exchange } from "./exchange.js";
 import type { CallOptions, ClientConfig } from "./options.js";
+import type { OwnerCredentials } from "./pod-credentials.js";
 import type { ServerSelector } from "./server-selector.js";
 
 const BACKOFF_STEP_MS = 50;
@@ -16,6 +17,8 @@ export interface ApiRequest {
   path: string;
   body?: object;
   idempotencyKey?: string;
+  /** The query that the call concerns. */
+  queryId?: string;
   isEventStream?: boolean;
   isResume?: boolean;
 }
@@ -24,6 +27,7 @@ export interface ApiRequest {
 export class RetryingCall {
   readonly #config: ClientConfig;
   readonly #selector: ServerSelector;
+  readonly #owners: OwnerCredentials;
   readonly #options: CallOptions;
   #server: string;
   #responseTimeoutMs: number;
@@ -31,7 +35,8 @@ export class RetryingCall {
   #failureCount = 0;
   #tokenState: "current" | "rejected" | "refreshed" = "current";
 
-  constructor(config: ClientConfig, selector: ServerSelector, options: CallOptions) {
+  constructor(config: ClientConfig, selector: ServerSelector, owners: OwnerCredentials, options: CallOptions) {
+    this.#owners = owners;
     this.#config = config;
     this.#selector = selector;
     this.#options = options;
@@ -46,7 +51,7 @@ export class RetryingCall {
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
     try {
       const init = { method: request.method, headers, body };
-      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request));
+      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request), this.#config.fetch);
       const readTimeoutMs = request.isEventStream ? this.#config.silenceTimeoutMs : this.#responseTimeoutMs;
       const chunks = exchange.readBody(response, readTimeoutMs);
       if (!response.ok) throw parseProblem(response, await joinChunks(chunks));
@@ -120,6 +125,8 @@ export class RetryingCall {
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#config.getToken({ refresh }))?.trim();
+    const owner = request.queryId && !token && !this.#config.fetch && this.#owners.findCredential(request.queryId);
+    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
     if (!token) return headers;
     // The error of Headers.set would contain the token.
     if (!/^[ -~]+$/.test(token)) {
@@ -128,6 +135,10 @@ export class RetryingCall {
     headers.set("Authorization", `Bearer ${token}`);
     return headers;
   }
+}
+
+function formatAsciiJson(value: object): string {
+  return JSON.stringify(value).replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }
 
 async function waitForDelay(delayMs: number, signal: AbortSignal | undefined): Promise<void> {

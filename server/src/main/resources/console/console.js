@@ -64,6 +64,8 @@ function resolveOptions(options) {
   return {
     servers: options.servers.map(normalizeServerUrl),
     getToken: options.getToken ?? (() => void 0),
+    fetch: options.fetch,
+    getPodCredential: options.getPodCredential ?? (() => void 0),
     responseTimeoutMs: requireRange("responseTimeoutMs", options.responseTimeoutMs ?? 5e3, 1, MAX_TIMER_DELAY_MS),
     silenceTimeoutMs: requireRange("silenceTimeoutMs", options.silenceTimeoutMs ?? 1500, 1, MAX_TIMER_DELAY_MS),
     retryTimeoutMs: requireRange("retryTimeoutMs", options.retryTimeoutMs ?? 6e4, 0, Infinity),
@@ -93,6 +95,52 @@ function formatQueryPath(id, suffix = "", parameters = {}) {
   const queryString = search.toString();
   return `${QUERIES_PATH}/${encodeURIComponent(id)}${suffix}${queryString && "?"}${queryString}`;
 }
+
+// typescript/src/pod-credentials.ts
+var MAX_OWNER_COUNT = 1e4;
+var POLL_INTERVAL_MS = 500;
+var OwnerCredentials = class {
+  #credentialsById = /* @__PURE__ */ new Map();
+  addCredential(id, credential) {
+    if (!this.#credentialsById.has(id)) this.#credentialsById.set(id, credential);
+    for (const oldestId of this.#credentialsById.keys()) {
+      if (this.#credentialsById.size <= MAX_OWNER_COUNT) return;
+      this.#credentialsById.delete(oldestId);
+    }
+  }
+  findCredential(id) {
+    return this.#credentialsById.get(id);
+  }
+};
+var StreamCredential = class {
+  #getCredential;
+  #owners;
+  #sent;
+  #nextPollMs = 0;
+  constructor(fixed, config, owners) {
+    this.#getCredential = fixed ? () => fixed : config.getPodCredential;
+    this.#owners = owners;
+  }
+  /** Returns the credential for the next connection. */
+  async selectCredential() {
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+    return this.#sent = await this.#getCredential();
+  }
+  recordAcceptance(id) {
+    if (this.#sent) this.#owners.addCredential(id, this.#sent);
+  }
+  /** Returns whether the query has a credential and a newer one exists. */
+  async isOutdated() {
+    if (!this.#sent || performance.now() < this.#nextPollMs) return false;
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+    try {
+      const current = await this.#getCredential();
+      return current !== void 0 && JSON.stringify(current) !== JSON.stringify(this.#sent);
+    } catch {
+      return false;
+    }
+  }
+};
 
 // typescript/src/ranked-list.ts
 var MAX_BLOCK_LENGTH = 512;
@@ -129,12 +177,14 @@ var RankedList = class {
 // typescript/src/query-stream.ts
 var QueryStream = class {
   #call;
+  #credential;
   #rows = new RankedList();
   #source;
   #preview;
   #accepted;
   #isStarted = false;
-  constructor(call, source) {
+  constructor(call, source, credential) {
+    this.#credential = credential;
     this.#call = call;
     this.#source = source;
   }
@@ -155,8 +205,7 @@ var QueryStream = class {
     this.#isStarted = true;
     for (; ; ) {
       try {
-        yield* this.#readConnection();
-        return;
+        if (yield* this.#readConnection()) return;
       } catch (error) {
         await this.#call.prepareRetry(error);
       }
@@ -169,9 +218,11 @@ var QueryStream = class {
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
+  /** Returns true after `end`, and false in order to resume with a renewed credential. */
   async *#readConnection() {
     const isResume = "id" in this.#source;
-    const lines = splitLines(this.#call.sendRequest({ ...this.#createRequest(), isEventStream: true, isResume }));
+    const request = await this.#createRequest();
+    const lines = splitLines(this.#call.sendRequest({ ...request, isEventStream: true, isResume }));
     for await (const line of lines) {
       const event = parseJsonObject(line);
       if (event.type === "error") throw new LtqError(event.code, event.detail);
@@ -179,18 +230,20 @@ var QueryStream = class {
       if (event.type === "end") await lines.next().catch(() => void 0);
       this.#call.throwIfAborted();
       if (this.#applyEvent(event)) yield event;
-      if (event.type === "end") return;
+      if (event.type === "end") return true;
+      if (await this.#credential.isOutdated()) return false;
     }
     throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
   }
-  #createRequest() {
+  async #createRequest() {
+    const podCredential = await this.#credential.selectCredential();
     if ("request" in this.#source) {
       const { request, idempotencyKey } = this.#source;
-      return { method: "POST", path: QUERIES_PATH, body: request, idempotencyKey };
+      return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
     }
-    const { id, podCredential } = this.#source;
-    const path = formatQueryPath(id, "/results", { offset: this.#rows.length });
-    return podCredential ? { method: "POST", path, body: { podCredential } } : { method: "GET", path };
+    const queryId = this.#source.id;
+    const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
+    return podCredential ? { method: "POST", path, queryId, body: { podCredential } } : { method: "GET", path, queryId };
   }
   /** Returns false for an event that the caller must not see: a repeated `accepted`, or one of an unknown type. */
   #applyEvent(event) {
@@ -198,9 +251,8 @@ var QueryStream = class {
       case "accepted":
         if (this.#accepted) return false;
         this.#accepted = event;
-        if ("request" in this.#source) {
-          this.#source = { id: event.id, podCredential: this.#source.request.podCredential };
-        }
+        this.#source = { id: event.id };
+        this.#credential.recordAcceptance(event.id);
         return true;
       case "row":
         this.#insertRow(event);
@@ -247,9 +299,9 @@ var Exchange = class {
   get timedOut() {
     return this.#timedOut;
   }
-  sendRequest(init, timeoutMs) {
+  sendRequest(init, timeoutMs, fetchResponse = fetch) {
     return this.#awaitNetwork(
-      fetch(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
+      fetchResponse(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
       timeoutMs
     );
   }
@@ -294,13 +346,15 @@ var MAX_BUSY_BACKOFF_MS = 8e3;
 var RetryingCall = class {
   #config;
   #selector;
+  #owners;
   #options;
   #server;
   #responseTimeoutMs;
   #firstFailureMs;
   #failureCount = 0;
   #tokenState = "current";
-  constructor(config, selector, options) {
+  constructor(config, selector, owners, options) {
+    this.#owners = owners;
     this.#config = config;
     this.#selector = selector;
     this.#options = options;
@@ -314,7 +368,7 @@ var RetryingCall = class {
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
     try {
       const init = { method: request.method, headers, body };
-      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request));
+      const response = await exchange.sendRequest(init, this.#getResponseTimeoutMs(request), this.#config.fetch);
       const readTimeoutMs = request.isEventStream ? this.#config.silenceTimeoutMs : this.#responseTimeoutMs;
       const chunks = exchange.readBody(response, readTimeoutMs);
       if (!response.ok) throw parseProblem(response, await joinChunks(chunks));
@@ -380,6 +434,8 @@ var RetryingCall = class {
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#config.getToken({ refresh }))?.trim();
+    const owner = request.queryId && !token && !this.#config.fetch && this.#owners.findCredential(request.queryId);
+    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
     if (!token) return headers;
     if (!/^[ -~]+$/.test(token)) {
       throw new LtqError("invalid_token", "the token must consist of printable ASCII characters");
@@ -388,6 +444,9 @@ var RetryingCall = class {
     return headers;
   }
 };
+function formatAsciiJson(value) {
+  return JSON.stringify(value).replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
 async function waitForDelay(delayMs, signal) {
   signal?.throwIfAborted();
   await new Promise((resolve) => {
@@ -429,6 +488,7 @@ var ServerSelector = class {
 var LtqClient = class {
   #config;
   #selector;
+  #owners = new OwnerCredentials();
   constructor(options) {
     this.#config = resolveOptions(options);
     this.#selector = new ServerSelector(this.#config.servers);
@@ -436,35 +496,37 @@ var LtqClient = class {
   /** Returns the events of a new query, which is submitted when the iteration starts. */
   streamQuery(request, options = {}) {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
-    return new QueryStream(this.#createCall(options), { request, idempotencyKey });
+    const credential = new StreamCredential(request.podCredential, this.#config, this.#owners);
+    return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
   }
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id, options = {}) {
-    return new QueryStream(this.#createCall(options), { id, podCredential: options.podCredential });
+    const credential = new StreamCredential(options.podCredential, this.#config, this.#owners);
+    return new QueryStream(this.#createCall(options), { id }, credential);
   }
   getStatus(id, options = {}) {
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id) }, options);
   }
   /** Ends a running query as partial. Its open streams receive `end`. */
   cancelQuery(id, options = {}) {
-    return this.#requestJson({ method: "DELETE", path: formatQueryPath(id) }, options);
+    return this.#requestJson({ method: "DELETE", queryId: id, path: formatQueryPath(id) }, options);
   }
   /** Returns the manifest of an ended query, with the entries that match both `outcomes` and `urlPrefix`. */
   getManifest(id, options = {}) {
     const filter = { outcome: options.outcomes?.join(","), urlPrefix: options.urlPrefix };
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id, "/manifest", filter) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id, "/manifest", filter) }, options);
   }
   /** Returns `limit` rows (default 20) of an ended query from index `start` of the final order. */
   getRows(id, options = {}) {
     const range = { start: options.start, limit: options.limit };
-    return this.#requestJson({ method: "GET", path: formatQueryPath(id, "/rows", range) }, options);
+    return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id, "/rows", range) }, options);
   }
   /** Requires an operator's token. */
   getClusterStatus(options = {}) {
     return this.#requestJson({ method: "GET", path: "/v1/cluster" }, options);
   }
   #createCall(options) {
-    return new RetryingCall(this.#config, this.#selector, options);
+    return new RetryingCall(this.#config, this.#selector, this.#owners, options);
   }
   async #requestJson(request, options) {
     const call = this.#createCall(options);
@@ -533,7 +595,7 @@ function formatError(error) {
 }
 
 // console/src/cluster-view.ts
-var POLL_INTERVAL_MS = 2e3;
+var POLL_INTERVAL_MS2 = 2e3;
 var ClusterView = class {
   #note = getElement("cluster-note", HTMLElement);
   #container = getElement("cluster-status", HTMLElement);
@@ -573,7 +635,7 @@ var ClusterView = class {
       this.#note.textContent = isRefused ? `For operators only: ${error.message}` : formatError(error);
       if (isRefused) return;
     }
-    this.#pollTimer = window.setTimeout(() => void this.#pollStatus(signal), POLL_INTERVAL_MS);
+    this.#pollTimer = window.setTimeout(() => void this.#pollStatus(signal), POLL_INTERVAL_MS2);
   }
 };
 function createCards(status) {

@@ -225,6 +225,24 @@ class BoundCredentialTest extends LoopbackFixture {
         assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(Fetched.class);
     }
 
+    @Test
+    void sendsNoQueuedRequestWithAReplacedToken() {
+        TestServer pod = startServer(
+                Protocol.HTTP_2,
+                call -> call.sendResponse(
+                        200, call.headers().get("authorization").getBytes(UTF_8)));
+        AtomicInteger permitCount = new AtomicInteger();
+        authority = (shard, nowNanos) -> permitCount.get();
+        List<CompletableFuture<FetchResult>> results =
+                startQuery(List.of(pod.getOrigin() + "/a/doc"), new PodCredential.Bearer("old"));
+        await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);
+
+        sessions.get(0).updateCredential(new PodCredential.Bearer("fresh"));
+        permitCount.set(SendAuthority.POD_PERMIT_COUNT);
+
+        assertThat(getBodyText(results.get(0).join())).isEqualTo("Bearer fresh");
+    }
+
     private static void assertRejected(FetchResult result, String expectedDetail) {
         assertThat(result).isInstanceOfSatisfying(Missed.class, missed -> {
             assertThat(missed.reason()).isEqualTo(Reason.CREDENTIAL_REJECTED);

@@ -10,6 +10,8 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryStream;
 import io.ltq.api.client.LtqClient;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.TestCluster.TestNode;
@@ -73,6 +75,17 @@ class QueryCredentialTest {
                 .resumeQuery(stream.getQueryId(), 3, new PodCredential.Dpop("second", key.toJSONObject()))
                 .close();
         assertThat(cluster.getClaimCount(stream.getQueryId())).isOne();
+    }
+
+    @Test
+    void letsTheClientThatSubmittedAnAnonymousQueryReadIt() {
+        try (QueryStream stream = anonymousClient.submitQuery(
+                selectValues("3").setPodCredential(FIRST).build())) {
+            String id = ((QueryEvent.Accepted) stream.readEvent()).id();
+            stream.forEach(event -> {});
+
+            assertThat(anonymousClient.getManifest(id).rowCount()).isEqualTo(3);
+        }
     }
 
     @Test

@@ -46,20 +46,23 @@ public final class LtqClient {
 
     private static final String QUERIES_PATH = "/v1/queries";
 
+    @SuppressWarnings("UnnecessaryLambda") // It is compared by identity.
+    private static final Supplier<@Nullable String> NO_TOKEN = () -> null;
+
     private static final int KEY_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final RetryingTransport transport;
     private final Supplier<@Nullable String> tokenSupplier;
-    private final @Nullable PodCredential ownerCredential;
+    private final OwnerCredentials ownerCredentials;
     private final Consumer<ConnectionAttempt> observer;
 
     private LtqClient(
             RetryingTransport transport,
             Supplier<@Nullable String> tokenSupplier,
-            @Nullable PodCredential ownerCredential,
+            OwnerCredentials ownerCredentials,
             Consumer<ConnectionAttempt> observer) {
-        this.ownerCredential = ownerCredential;
+        this.ownerCredentials = ownerCredentials;
         this.transport = transport;
         this.tokenSupplier = tokenSupplier;
         this.observer = observer;
@@ -72,17 +75,17 @@ public final class LtqClient {
 
     /** Returns a client for another user that shares this client's connections. */
     public LtqClient withTokenSupplier(Supplier<@Nullable String> newTokenSupplier) {
-        return new LtqClient(transport, newTokenSupplier, null, observer);
+        return new LtqClient(transport, newTokenSupplier, new OwnerCredentials(null), observer);
     }
 
-    /** Returns a client for the queries that were submitted without a token and with {@code podCredential}. */
+    /** Returns a client for the queries that another client submitted without a token and with {@code podCredential}. */
     public LtqClient withPodCredential(@Nullable PodCredential podCredential) {
-        return new LtqClient(transport, tokenSupplier, podCredential, observer);
+        return new LtqClient(transport, tokenSupplier, new OwnerCredentials(podCredential), observer);
     }
 
     /** Returns a client that shares this client's connections and reports each request on the calling thread. */
     public LtqClient withObserver(Consumer<ConnectionAttempt> newObserver) {
-        return new LtqClient(transport, tokenSupplier, ownerCredential, newObserver);
+        return new LtqClient(transport, tokenSupplier, ownerCredentials, newObserver);
     }
 
     /** Starts a query and returns once it is accepted. A submission that gets no answer is repeated, and runs once. */
@@ -94,17 +97,9 @@ public final class LtqClient {
 
     /** Starts a query, or returns from offset 0 the one that this user has submitted with {@code idempotencyKey}. */
     public QueryStream submitQuery(QueryRequest request, String idempotencyKey) {
-        EventConnection connection = transport.sendCall(
-                new Call(
-                        "POST",
-                        QUERIES_PATH,
-                        request,
-                        tokenSupplier,
-                        ownerCredential,
-                        idempotencyKey,
-                        CallKind.SUBMISSION),
-                observer,
-                EventConnection::new);
+        EventConnection connection = openConnection(
+                new Call("POST", QUERIES_PATH, request, tokenSupplier, null, idempotencyKey, CallKind.SUBMISSION),
+                request.podCredential());
         return new ResumingQueryStream(
                 transport, connection, 0, createResumer(connection.getAccepted().id(), request.podCredential()));
     }
@@ -134,22 +129,29 @@ public final class LtqClient {
         if (urlPrefix != null) {
             filters.add("urlPrefix=" + URLEncoder.encode(urlPrefix, StandardCharsets.UTF_8));
         }
-        return getJson(formatQueryPath(id) + "/manifest" + filters, Manifest.class);
+        return getJson(id, "/manifest" + filters, Manifest.class);
     }
 
     /** Returns up to {@code limit} rows of an ended query, from index {@code start} of the final order. */
     public RowPage getRows(String id, int start, int limit) {
-        return getJson(formatQueryPath(id) + "/rows?start=" + start + "&limit=" + limit, RowPage.class);
+        return getJson(id, "/rows?start=" + start + "&limit=" + limit, RowPage.class);
     }
 
     public QueryStatus getStatus(String id) {
-        return getJson(formatQueryPath(id), QueryStatus.class);
+        return getJson(id, "", QueryStatus.class);
     }
 
     /** Stops the traversal of a running query, which then ends as partial. */
     public void cancelQuery(String id) {
         transport.sendCall(
-                new Call("DELETE", formatQueryPath(id), null, tokenSupplier, ownerCredential, null, CallKind.JSON),
+                new Call(
+                        "DELETE",
+                        formatQueryPath(id),
+                        null,
+                        tokenSupplier,
+                        ownerCredentials.findCredential(id),
+                        null,
+                        CallKind.JSON),
                 observer,
                 (server, body) -> {
                     try (body) {
@@ -160,21 +162,38 @@ public final class LtqClient {
 
     private IntFunction<EventConnection> createResumer(String id, @Nullable PodCredential podCredential) {
         String prefix = formatQueryPath(id) + "/results?offset=";
-        return offset -> podCredential == null
-                ? openConnection("GET", prefix + offset, null)
-                : openConnection("POST", prefix + offset, new ResumeBody(podCredential));
+        String method = podCredential == null ? "GET" : "POST";
+        ResumeBody body = podCredential == null ? null : new ResumeBody(podCredential);
+        return offset -> openConnection(
+                new Call(
+                        method,
+                        prefix + offset,
+                        body,
+                        tokenSupplier,
+                        ownerCredentials.findCredential(id),
+                        null,
+                        CallKind.RESUME),
+                podCredential);
     }
 
-    private EventConnection openConnection(String method, String target, @Nullable Object body) {
-        return transport.sendCall(
-                new Call(method, target, body, tokenSupplier, ownerCredential, null, CallKind.RESUME),
-                observer,
-                EventConnection::new);
+    private EventConnection openConnection(Call call, @Nullable PodCredential podCredential) {
+        EventConnection connection = transport.sendCall(call, observer, EventConnection::new);
+        if (podCredential != null && tokenSupplier.equals(NO_TOKEN)) {
+            ownerCredentials.addCredential(connection.getAccepted().id(), podCredential);
+        }
+        return connection;
     }
 
-    private <T> T getJson(String target, Class<T> type) {
+    private <T> T getJson(String id, String suffix, Class<T> type) {
         return transport.sendCall(
-                new Call("GET", target, null, tokenSupplier, ownerCredential, null, CallKind.JSON),
+                new Call(
+                        "GET",
+                        formatQueryPath(id) + suffix,
+                        null,
+                        tokenSupplier,
+                        ownerCredentials.findCredential(id),
+                        null,
+                        CallKind.JSON),
                 observer,
                 (server, body) -> {
                     try (body) {
@@ -190,7 +209,7 @@ public final class LtqClient {
     /** Builds a client. */
     public static final class Builder {
         private final List<URI> servers;
-        private Supplier<@Nullable String> tokenSupplier = () -> null;
+        private Supplier<@Nullable String> tokenSupplier = NO_TOKEN;
         private Duration responseTimeout = Duration.ofSeconds(5);
         private Duration silenceTimeout = Duration.ofMillis(1500);
         private Duration retryTimeout = Duration.ofSeconds(60);
@@ -257,7 +276,11 @@ public final class LtqClient {
                             .connectTimeout(silenceTimeout)
                             .build();
             ClientConfig config = new ClientConfig(responseTimeout, silenceTimeout, retryTimeout, busyTimeout);
-            return new LtqClient(new RetryingTransport(servers, config, client), tokenSupplier, null, attempt -> {});
+            return new LtqClient(
+                    new RetryingTransport(servers, config, client),
+                    tokenSupplier,
+                    new OwnerCredentials(null),
+                    attempt -> {});
         }
     }
 }

@@ -156,10 +156,13 @@ final class RequestDispatcher {
             if (queue.faultDelayed) {
                 request.forEachWaiter(waiter -> waiter.setFaultDelayed(false, clock.getMonotonicNanos()));
             }
-            if (request.isNeeded()) {
-                sendRequest(request);
-            } else {
+            if (!request.isNeeded()) {
                 request.endRequest(outcomes::discardWaiter);
+            } else if (request.hasOutdatedCredential()) {
+                // Some pods treat an expired token as none, and answer without a 401.
+                request.endRequest(outcomes::resubmitWaiter);
+            } else {
+                sendRequest(request);
             }
         }
         return pod.limiter.getNextReleaseNanos(nowNanos);

@@ -1,0 +1,3 @@
+import { completePodAccess } from "@ltq/solid";
+
+completePodAccess();
