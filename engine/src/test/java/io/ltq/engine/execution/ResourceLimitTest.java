@@ -76,7 +76,7 @@ class ResourceLimitTest {
 
     /** The limit leaves room for a filter that is copied to every branch, and for chains that share patterns. */
     @ParameterizedTest
-    @EnumSource(names = {"QUERY", "MATCH", "SOLID"})
+    @EnumSource(names = {"QUERY", "DEMAND", "MATCH", "SOLID"})
     void describesLargestQueryInBoundedMemory(Reachability.Rule rule) {
         String branches = joinNumbers("{ <me> :n%d ?v }", " UNION ", 200);
         String cycle = "?v p:a ?w . ?w p:b ?x . ?x p:c ?y . ?y p:d ?v . ?v p:e ?x . ?w p:f ?y . ?x :n ?z ";
