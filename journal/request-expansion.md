@@ -18,6 +18,7 @@ Repetition continues after the parser, wherever a term that is stored once is wr
 | The plan's description, with a filter copied to each branch of a union | 1,000 characters per expression, 65,536 in all |
 | A preview of 10,000 rows that share a long literal | It ends before 8 MiB |
 | One row with a long literal in hundreds of variables | The limit on all rows applies to each as JSON |
+| Many readers of one large row or preview that stop reading | An eighth of the heap size per event loop; then the longest-stalled connection closes |
 | Graph writers, which buffer decoded triples | Equal terms share one object |
 
 Failing a query after a few takeovers would stop any input from killing node after node, but was rejected: it cannot tell the cause from the queries that ran beside it,
@@ -36,4 +37,7 @@ own time only: thirty expensive queries submitted together took up to 41 s to us
 
 ## Still open
 
-Each reader of a stream encodes a row as a whole, so many simultaneous readers of rows near the limit multiply it. RDF/XML and JSON-LD results hold all their triples in memory, outside any query's account.
+`/sparql` holds a decoded row for each of up to 64 slow readers, and all triples of an RDF/XML or JSON-LD result, outside any query's account.
+
+An event is encoded as a whole on an API event loop. When 150 readers asked three nodes for one row of 49 MB and stopped reading, every node survived, but one
+answered nothing for about 17 s. Encoding a row in pieces, straight from its dictionary, would remove both that delay and the need to close connections.

@@ -7,6 +7,7 @@ import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Problems;
+import io.ltq.server.http.ResponseLimiter;
 import io.ltq.server.http.TlsOptions;
 import io.ltq.server.sparql.SparqlEndpoint;
 import io.micrometer.core.instrument.Counter;
@@ -64,6 +65,7 @@ final class ApiServer implements AutoCloseable {
     private final List<HttpServer> httpServers = new CopyOnWriteArrayList<>();
     private final ConnectionLimiter publicLimiter;
     private final ConnectionLimiter forwardLimiter;
+    private final ResponseLimiter responseLimiter;
     private final Vertx vertx;
 
     /** {@code limits} apply to each port, so that clients cannot displace the connections of other nodes. */
@@ -73,6 +75,7 @@ final class ApiServer implements AutoCloseable {
         Counter evictions = registry.counter("ltq.http.evicted.connections");
         publicLimiter = new ConnectionLimiter(limits, evictions::increment);
         forwardLimiter = new ConnectionLimiter(limits, evictions::increment);
+        responseLimiter = new ResponseLimiter(limits.maxResponseBytes(), evictions::increment);
         vertx = Vertx.builder()
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(EVENT_LOOP_COUNT)
@@ -118,6 +121,7 @@ final class ApiServer implements AutoCloseable {
     private void trackChannel(Channel channel) {
         boolean isPublic = ((InetSocketAddress) channel.parent().localAddress()).getPort() == config.port();
         (isPublic ? publicLimiter : forwardLimiter).trackChannel(channel);
+        responseLimiter.trackChannel(channel);
     }
 
     private Future<HttpServer> startServer(HttpServerOptions options, Router router, Consumer<Router> routes) {

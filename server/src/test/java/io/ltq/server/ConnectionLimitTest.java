@@ -39,7 +39,7 @@ class ConnectionLimitTest {
     @BeforeEach
     void setLimits() {
         cluster.connectionLimits =
-                new ConnectionLimiter.Limits(MAX_CONNECTION_COUNT, (long) MAX_BODY_COUNT * BODY_BYTES);
+                new ConnectionLimiter.Limits(MAX_CONNECTION_COUNT, (long) MAX_BODY_COUNT * BODY_BYTES, Long.MAX_VALUE);
     }
 
     @AfterEach

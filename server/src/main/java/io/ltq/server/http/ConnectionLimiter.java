@@ -23,13 +23,14 @@ import java.util.stream.Stream;
  * byte-seconds closes. Thread-safe.
  */
 public final class ConnectionLimiter {
-    /** The limits of one port. */
-    public record Limits(int maxConnectionCount, long maxRequestBytes) {
+    /** The limits of one port; {@code maxResponseBytes} is that of {@link ResponseLimiter}, for one event loop. */
+    public record Limits(int maxConnectionCount, long maxRequestBytes, long maxResponseBytes) {
         /** Pods may take seven eighths of the descriptors, and peers and the log need some of the rest. */
         private static final int DESCRIPTORS_PER_CONNECTION = 12;
 
         private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
         private static final int HEAP_BYTES_PER_REQUEST_BYTE = 32;
+        private static final int HEAP_BYTES_PER_RESPONSE_BYTE = 8;
 
         /** Derives the limits from the process's heap size and descriptor limit. */
         public static Limits ofProcess() {
@@ -40,7 +41,8 @@ public final class ConnectionLimiter {
                             : Integer.MAX_VALUE;
             return new Limits(
                     (int) Math.min(descriptorCount / DESCRIPTORS_PER_CONNECTION, heapBytes / HEAP_BYTES_PER_CONNECTION),
-                    heapBytes / HEAP_BYTES_PER_REQUEST_BYTE);
+                    heapBytes / HEAP_BYTES_PER_REQUEST_BYTE,
+                    heapBytes / HEAP_BYTES_PER_RESPONSE_BYTE);
         }
     }
 
