@@ -97,6 +97,9 @@ public final class QueryPlan {
 
     Evaluator createEvaluator(TermDictionary dictionary, long nowEpochMillis, RowSink sink, ProbeOrder probeOrder) {
         OperatorContext context = new OperatorContext(dictionary, nowEpochMillis, slotCount, probeOrder);
+        if (isAuxiliary) {
+            context.getDataset().shareTables();
+        }
         return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, !isAuxiliary);
     }
 }

@@ -10,12 +10,14 @@ import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.simulator.content.OriginLayout;
+import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -24,19 +26,17 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Measures the executor's cost per document with the reference mix of homepages interleaved on one thread. Responses
  * arrive every simulated millisecond, and the core's caches are evicted in between, as a node's I/O evicts them.
- * Arguments: the number of runs, the number of queries per run and, optionally, the rule.
+ * Arguments: the number of runs, the number of queries per run and, optionally, the rule and the world's variants.
  */
 public final class InterleavedHomepagesBenchmark {
     private static final int ARRIVAL_INTERVAL_MILLIS = 150;
     private static final int CACHE_LINE_BYTES = 64;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private final World world =
-            new World(WorldSettings.of(), OriginLayout.ofPortRange(true, List.of("pods.test"), 9000, 16));
+    private final World world;
     private final SimulatedScheduler scheduler = new SimulatedScheduler();
-    private final WorldFetcher fetcher = new WorldFetcher(world, scheduler);
-    private final QueryEngine engine =
-            new QueryEngine(EngineConfig.DEFAULT, fetcher, scheduler, () -> scheduler, scheduler);
+    private final WorldFetcher fetcher;
+    private final QueryEngine engine;
     private final byte[] evictionBuffer = new byte[8 << 20];
     private final List<SimulatedLog> logs = new ArrayList<>();
     private final List<CompletableFuture<QueryHandle>> queries = new ArrayList<>();
@@ -46,16 +46,20 @@ public final class InterleavedHomepagesBenchmark {
     private long allocatedBytes;
     private long peakRetainedBytes;
 
-    private InterleavedHomepagesBenchmark(Reachability.Rule rule) {
+    private InterleavedHomepagesBenchmark(Reachability.Rule rule, Variant[] variants) {
         this.rule = rule;
+        world = new World(WorldSettings.of(variants), OriginLayout.ofPortRange(true, List.of("pods.test"), 9000, 16));
+        fetcher = new WorldFetcher(world, scheduler);
+        engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, scheduler, () -> scheduler, scheduler);
     }
 
     public static void main(String[] arguments) {
         Reachability.Rule rule = arguments.length > 2
                 ? Reachability.Rule.valueOf(arguments[2].toUpperCase(Locale.ROOT))
                 : Reachability.Rule.QUERY;
+        Variant[] variants = Arrays.stream(arguments).skip(3).map(name -> Variant.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'))).toArray(Variant[]::new);
         for (int remainingRuns = Integer.parseInt(arguments[0]); remainingRuns > 0; remainingRuns--) {
-            InterleavedHomepagesBenchmark benchmark = new InterleavedHomepagesBenchmark(rule);
+            InterleavedHomepagesBenchmark benchmark = new InterleavedHomepagesBenchmark(rule, variants);
             benchmark.runQueries(Integer.parseInt(arguments[1]));
             if (remainingRuns == 1) {
                 System.out.println(benchmark.queries.get(0).join().getExplanation());

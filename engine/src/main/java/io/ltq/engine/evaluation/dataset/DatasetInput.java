@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DatasetInput {
     private static final PatternTable[] NO_TABLES = {};
+
+    private record TableKey(Triple triple, GraphScope graph) {}
 
     private record DocumentTable(RowTable table, int[] slots, IntPredicate includesUrl) {}
 
@@ -39,6 +42,7 @@ public final class DatasetInput {
     private final Map<Set<String>, IntSet> internedUrlSets = new HashMap<>();
     private final IntColumn urlOfDocument;
     private final int[] row;
+    private @Nullable Map<TableKey, RowTable> sharedTables;
     private boolean needsUrls;
     private long matchCount;
 
@@ -50,8 +54,19 @@ public final class DatasetInput {
         tablesByPredicate.defaultReturnValue(NO_TABLES);
     }
 
-    /** Returns a new table that will receive the distinct solutions of {@code pattern}. */
+    /** Lets equal patterns share a table from now on. The reports about single patterns are then not exact. */
+    public void shareTables() {
+        sharedTables = new HashMap<>();
+    }
+
+    /** Returns a table that will receive the distinct solutions of {@code pattern}. */
     public RowTable createPatternTable(TriplePattern pattern) {
+        return sharedTables == null
+                ? addPatternTable(pattern)
+                : sharedTables.computeIfAbsent(new TableKey(pattern.triple(), pattern.graph()), key -> addPatternTable(pattern));
+    }
+
+    private RowTable addPatternTable(TriplePattern pattern) {
         GraphScope graph = pattern.graph();
         needsUrls |= graph.slot() != GraphScope.MERGED || graph.documentUrls() != null;
         PatternTable created = new PatternTable(pattern, createUrlTest(graph.documentUrls()), dictionary, registry);

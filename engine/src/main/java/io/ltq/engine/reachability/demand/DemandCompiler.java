@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the guards of a query: {@link ScopeAnalysis} finds the necessary conditions of each pattern,
- * {@link GuardBuilder} applies them to the chains, and {@link GuardWriter} writes the result. The engine then evaluates
- * the same text that it publishes. A query that allows no safe guard, or is too large, follows every link.
+ * {@link GuardBuilder} applies them to the chains, and {@link GuardWriter} writes the result. The engine evaluates
+ * that SPARQL with its ordinary operators. A query that allows no safe guard, or is too large, follows every link.
  */
 public final class DemandCompiler {
     private static final int MAX_CHARACTERS = 100_000;
@@ -110,7 +110,7 @@ public final class DemandCompiler {
         return "{ SELECT (" + guard.link() + " AS ?link)"
                 + (guard.key() == null ? "" : " (" + guard.key() + " AS ?linkKey)")
                 + (guard.isKeyListed() ? " ?linkSource" : "")
-                + " { " + String.join(" ", guard.lines()) + " } }";
+                + " { " + String.join(" ", guard.reducedLines()) + " } }";
     }
 
     private List<String> describeGuards() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,11 @@ final class GuardWriter {
     /**
      * A guard as text, without its threshold.
      *
+     * @param reducedLines an equivalent form that is cheaper to evaluate incrementally
      * @param key the variable that the threshold restricts, or null
      * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
      */
-    record GuardText(Var link, List<String> lines, @Nullable Var key, boolean isKeyListed) {}
+    record GuardText(Var link, List<String> lines, List<String> reducedLines, @Nullable Var key, boolean isKeyListed) {}
 
     private final ConditionTable table;
     private final SparqlWriter writer;
@@ -55,20 +57,52 @@ final class GuardWriter {
         Guard.Listing listing = guard.listing();
         if (listing != null) {
             connected.clear(listing.linkPattern());
-        }
-        lines.addAll(formatConditions(connected));
-        if (listing != null) {
             addListing(listing, lines);
         }
         while (!remaining.isEmpty()) {
-            int first = remaining.nextSetBit(0);
-            BitSet component = removeComponent(remaining, table.getVariables(first));
-            component.set(first);
-            remaining.clear(first);
-            lines.add("FILTER EXISTS { " + String.join(" ", formatConditions(component)) + " }");
+            lines.add("FILTER EXISTS { " + String.join(" ", formatConditions(removeFirstComponent(remaining))) + " }");
         }
         return new GuardText(
-                guard.link(), lines, key, key != null && !guard.conditions().get(thresholdId));
+                guard.link(),
+                Stream.concat(formatConditions(connected).stream(), lines.stream()).toList(),
+                Stream.concat(formatReduced(guard, connected).stream(), lines.stream()).toList(),
+                key, key != null && !guard.conditions().get(thresholdId));
+    }
+
+    /**
+     * Writes the conditions before the link as DISTINCT subqueries. An n-way join stores no partial solutions, so it
+     * would otherwise repeat their probes for each of the many links that fail them.
+     */
+    private List<String> formatReduced(Guard guard, BitSet ids) {
+        BitSet earlier = ConditionTable.selectIds(ids, id -> !table.isFilter(id) && !table.getVariables(id).contains(guard.link()));
+        Set<Var> earlierVariables = table.collectVariables(earlier);
+        earlier.or(ConditionTable.selectIds(ids, id -> table.getCondition(id) instanceof Condition.Filter && earlierVariables.containsAll(table.getVariables(id))));
+        BitSet unreduced = (BitSet) ids.clone();
+        List<String> lines = new ArrayList<>();
+        while (!earlier.isEmpty()) {
+            BitSet component = removeFirstComponent(earlier);
+            BitSet others = collectConditions(guard);
+            others.andNot(component);
+            Set<Var> otherVariables = table.collectVariables(others);
+            if (component.cardinality() > 1) {
+                unreduced.andNot(component);
+                lines.add(table.collectVariables(component).stream()
+                        .filter(otherVariables::contains)
+                        .map(Var::toString)
+                        .sorted()
+                        .collect(Collectors.joining(" ", "{ SELECT DISTINCT ", " { " + String.join(" ", formatConditions(component)) + " } }")));
+            }
+        }
+        lines.addAll(formatConditions(unreduced));
+        return lines;
+    }
+
+    private BitSet removeFirstComponent(BitSet ids) {
+        int first = ids.nextSetBit(0);
+        ids.clear(first);
+        BitSet component = removeComponent(ids, table.getVariables(first));
+        component.set(first);
+        return component;
     }
 
     private static BitSet collectConditions(Guard guard) {
