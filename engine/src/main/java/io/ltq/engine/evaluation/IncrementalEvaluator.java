@@ -45,13 +45,16 @@ final class IncrementalEvaluator implements Evaluator {
     private boolean isPreviewReady;
 
     IncrementalEvaluator(
-            ResultPlan plan, OperatorContext context, PrefixMapping prefixes, RowSink sink, boolean limitsPreviews) {
+            ResultPlan plan, OperatorContext context, PrefixMapping prefixes, RowSink sink, boolean isAuxiliary) {
         this.context = context;
         this.dataset = context.getDataset();
-        this.root = plan.root().createOperator(context);
+        if (isAuxiliary) {
+            dataset.shareTables();
+        }
+        this.root = isAuxiliary ? context.createBlockedInput(plan.root()) : plan.root().createOperator(context);
         this.results = context.getRegistry().registerState(new ResultStream(plan, context, sink));
         this.prefixes = prefixes;
-        this.limitsPreviews = limitsPreviews;
+        this.limitsPreviews = !isAuxiliary;
         this.streamsAllRows = plan.streamsAllRows();
     }
 

@@ -51,7 +51,8 @@ public final class QueryPlan {
     }
 
     /**
-     * Compiles a query that steers traversal. Its evaluator must run only between whole documents, and declines no preview.
+     * Compiles a query that steers traversal. Its evaluator must run only between whole documents. It declines no preview, and
+     * reports neither supporting documents nor unmatched patterns exactly.
      *
      * @throws LtqException as {@link #compile} does
      */
@@ -97,9 +98,6 @@ public final class QueryPlan {
 
     Evaluator createEvaluator(TermDictionary dictionary, long nowEpochMillis, RowSink sink, ProbeOrder probeOrder) {
         OperatorContext context = new OperatorContext(dictionary, nowEpochMillis, slotCount, probeOrder);
-        if (isAuxiliary) {
-            context.getDataset().shareTables();
-        }
-        return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, !isAuxiliary);
+        return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, isAuxiliary);
     }
 }

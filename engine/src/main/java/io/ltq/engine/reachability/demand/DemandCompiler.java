@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -71,10 +72,9 @@ public final class DemandCompiler {
             requireShortText(characterCount += text.length());
             linkQueries.add(text);
         }
-        String branches = guards.isEmpty()
-                ? "VALUES ?link {}"
-                : guards.stream().map(DemandCompiler::formatBranch).collect(Collectors.joining(" UNION "));
-        QueryPlan linkPlan = compileText("SELECT DISTINCT ?link ?linkKey ?linkSource { " + branches + " }");
+        // Repeated links are harmless, but the scheduler counts the rows that have a key.
+        QueryPlan linkPlan = compileText("SELECT ?link ?linkKey ?linkSource { " + formatUnion(false)
+                + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + formatUnion(true) + " } }") + " }");
         return new DemandRule(linkQueries, linkPlan, compileTopK(), describeGuards());
     }
 
@@ -104,6 +104,12 @@ public final class DemandCompiler {
                     + "?linkThreshold, false))");
         }
         return "SELECT DISTINCT (" + guard.link() + " AS ?link) WHERE {\n  " + String.join("\n  ", lines) + "\n}";
+    }
+
+    private String formatUnion(boolean hasKey) {
+        StringJoiner branches = new StringJoiner(" UNION ").setEmptyValue("{ VALUES ?link {} }");
+        guards.stream().filter(guard -> (guard.key() != null) == hasKey).forEach(guard -> branches.add(formatBranch(guard)));
+        return branches.toString();
     }
 
     private static String formatBranch(GuardWriter.GuardText guard) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -53,20 +52,23 @@ final class GuardWriter {
         BitSet connected = removeComponent(remaining, key == null ? List.of(guard.link()) : List.of(guard.link(), key));
         connected.and(guard.conditions());
 
-        List<String> lines = new ArrayList<>();
         Guard.Listing listing = guard.listing();
         if (listing != null) {
             connected.clear(listing.linkPattern());
-            addListing(listing, lines);
         }
+        List<String> listingLines = listing == null ? List.of() : formatListing(listing);
+        List<String> lines = new ArrayList<>(formatConditions(connected));
+        List<String> reducedLines = formatReduced(guard, connected);
+        lines.addAll(listingLines);
+        reducedLines.addAll(listingLines);
         while (!remaining.isEmpty()) {
-            lines.add("FILTER EXISTS { " + String.join(" ", formatConditions(removeFirstComponent(remaining))) + " }");
+            BitSet component = removeFirstComponent(remaining);
+            lines.add("FILTER EXISTS " + formatGroup(component));
+            // The variable is unbound there, so this has at most one row, and joins without storing the links.
+            reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " " + formatGroup(component) + " }");
         }
-        return new GuardText(
-                guard.link(),
-                Stream.concat(formatConditions(connected).stream(), lines.stream()).toList(),
-                Stream.concat(formatReduced(guard, connected).stream(), lines.stream()).toList(),
-                key, key != null && !guard.conditions().get(thresholdId));
+        boolean isKeyListed = key != null && !guard.conditions().get(thresholdId);
+        return new GuardText(guard.link(), lines, reducedLines, key, isKeyListed);
     }
 
     /**
@@ -90,7 +92,7 @@ final class GuardWriter {
                         .filter(otherVariables::contains)
                         .map(Var::toString)
                         .sorted()
-                        .collect(Collectors.joining(" ", "{ SELECT DISTINCT ", " { " + String.join(" ", formatConditions(component)) + " } }")));
+                        .collect(Collectors.joining(" ", "{ SELECT DISTINCT ", " " + formatGroup(component) + " }")));
             }
         }
         lines.addAll(formatConditions(unreduced));
@@ -125,7 +127,8 @@ final class GuardWriter {
     }
 
     /** A document is read as a whole, so these OPTIONALs are monotone in the set of documents. */
-    private void addListing(Guard.Listing listing, List<String> lines) {
+    private List<String> formatListing(Guard.Listing listing) {
+        List<String> lines = new ArrayList<>();
         BitSet properties = ConditionTable.selectIds(listing.conditions(), id -> !table.isFilter(id));
         List<Node> values = properties.stream()
                 .mapToObj(id -> ((Condition.Pattern) table.getCondition(id)).getObject())
@@ -142,6 +145,11 @@ final class GuardWriter {
                         .filter(table.getVariables(id)::contains)
                         .map(value -> "!BOUND(" + value + ") || ")
                         .collect(Collectors.joining("", "FILTER (", formatCondition(id) + ")"))));
+        return lines;
+    }
+
+    private String formatGroup(BitSet ids) {
+        return "{ " + String.join(" ", formatConditions(ids)) + " }";
     }
 
     private List<String> formatConditions(BitSet ids) {
