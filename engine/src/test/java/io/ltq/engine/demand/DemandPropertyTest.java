@@ -52,7 +52,7 @@ class DemandPropertyTest {
                 .noneMatch(text -> text.contains("?linkThreshold"))) {
             assertThat(actual.iterateManifest()).toIterable().noneMatch(entry -> entry.speculative() != null);
         }
-        assertThat(actual.getExplanation()).doesNotContain("link queries exceed a limit");
+        assertThat(actual.getExplanation()).doesNotContain("link queries do not compile");
         if (Simulation.summarizeManifest(actual).size()
                 < Simulation.summarizeManifest(expected).size()) {
             prunedCount++;

@@ -73,7 +73,7 @@ class GuardScopeTest {
     }
 
     @Test
-    void variableOfOptionalKeepsEveryChainToIt() {
+    void patternOnVariableOfOptionalDisablesGuards() {
         String query = "SELECT * { " + POSTS + "OPTIONAL { ?post :like ?like } ?like :by ?fan }";
 
         assertReadsBeyondPosts(query, 5, "like1", "like2", "like3");
@@ -161,11 +161,28 @@ class GuardScopeTest {
     }
 
     @Test
-    void outerConditionDoesNotCrossAggregate() {
+    void outerConditionDoesNotCrossAggregateOverHiddenVariable() {
         String query =
                 "SELECT * { " + POSTS + "{ SELECT (COUNT(*) AS ?total) { <me> :post ?post . ?post :like/:by ?fan } } }";
 
         assertReadsBeyondPosts(query, 2, "like1", "like2", "like3");
+    }
+
+    @Test
+    void outerConditionKeepsOrDropsWholeGroups() {
+        String query = "SELECT * { " + POSTS + "OPTIONAL { SELECT ?post (COUNT(*) AS ?likes) { ?post :like/:by ?fan } GROUP BY ?post } }";
+
+        assertReadsBeyondPosts(query, 2, "like1", "like2");
+    }
+
+    /** The inner ?post is free. So like3 gives reply1 another parent, and the outer OPTIONAL has no match. */
+    @Test
+    void nestedOptionalOnVariableOfOutermostPatternDisablesGuards() {
+        fixture.getWeb().putTurtle("graz", "<graz> :in 'Graz' ; :like <like1> . <like1> :reply <reply1> .");
+        fixture.getWeb().putTurtle("like3", "<reply1> :parent <linz> .");
+        String query = "SELECT * { " + POSTS + "?post :like ?like OPTIONAL { ?like :reply ?reply OPTIONAL { ?reply :parent ?post } } }";
+
+        assertThat(DemandFixture.listPaths(fixture.runQuery(query, 1))).contains("like3");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
 import io.ltq.engine.execution.Caller;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
@@ -13,6 +14,7 @@ import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.simulation.Simulation;
 import io.ltq.simulator.content.OriginLayout;
+import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
@@ -21,6 +23,7 @@ import io.ltq.simulator.world.WorldSettings;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares {@code demand} with {@code query} on the simulator's healthy worlds, on a simulated clock. */
@@ -37,9 +40,26 @@ class DemandWorkloadTest {
         assertThat(compareRules(WorldSettings.of(Variant.HEALTHY, Variant.DATED_CONTAINERS), 4)).isGreaterThanOrEqualTo(6);
     }
 
+    /** It reads nine times the posts that {@code query} does within the budget, and holds back their likes. */
+    @Test
+    @Tag("slow")
+    void hubFitsDefaultMemoryLimit() {
+        World world = createWorld(WorldSettings.of(Variant.HEALTHY, Variant.HUB));
+        WorkloadQuery query = new Workload(world).sampleQuery(QueryShape.HUB, new Random(1), 0);
+
+        QueryEvent.End end = Simulation.getEnd(runQuery(world, query, Reachability.Rule.DEMAND).query());
+
+        assertThat(end.reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
+        assertThat(end.rowCount()).isGreaterThan(10_000);
+    }
+
+    private static World createWorld(WorldSettings settings) {
+        return new World(settings, OriginLayout.ofPortRange(true, List.of("pods.test"), 9000, 16));
+    }
+
     /** Returns the ratio of the numbers of URLs. */
     private static double compareRules(WorldSettings settings, int queryCount) {
-        World world = new World(settings, OriginLayout.ofPortRange(true, List.of("pods.test"), 9000, 16));
+        World world = createWorld(settings);
         Workload workload = new Workload(world);
         Random random = new Random(1);
         long expectedUrlCount = 0;

@@ -2,6 +2,7 @@ package io.ltq.engine.reachability.demand;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.QueryPlan;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ public final class DemandCompiler {
         } catch (UnguardableException e) {
             return createUnguardedRule(requireNonNull(e.getMessage()));
         } catch (LtqException e) {
-            return createUnguardedRule("its link queries exceed a limit: " + e.getDetail());
+            return createUnguardedRule(e.getCode() == ErrorCode.REQUEST_TOO_LARGE ? "its link queries are too large" : "its link queries do not compile: " + e.getDetail());
         }
     }
 

@@ -41,6 +41,7 @@ final class GuardBuilder {
     private final Set<Node> seeds;
     private final Map<Node, List<Step>> stepsBySource = new LinkedHashMap<>();
     private final Map<Step, Step> innerStepsByStep = new HashMap<>();
+    /** The terms to which the patterns of a conjunction lead from a seed, subject to object. */
     private final Map<Conjunction, Set<Node>> anchorsByConjunction = new HashMap<>();
     private final Set<Node> reachedTerms;
     private final List<Guard> guards = new ArrayList<>();
@@ -65,7 +66,7 @@ final class GuardBuilder {
     /** Returns guards of which none covers another, or throws {@link UnguardableException}. */
     static List<Guard> buildGuards(ScopeAnalysis analysis, Set<Node> seeds) {
         GuardBuilder builder = new GuardBuilder(analysis, seeds);
-        analysis.getConjunctions().keySet().forEach(id -> builder.requireReached(builder.table.getCondition(id)));
+        analysis.getConjunctions().forEach((id, conjunctions) -> conjunctions.forEach(conjunction -> builder.requireConnected(id, conjunction)));
         for (Node source : builder.stepsBySource.keySet()) {
             if (seeds.contains(source) || analysis.getSeedVariables().contains(source)) {
                 builder.extendChain(new ArrayList<>(), source);
@@ -97,18 +98,23 @@ final class GuardBuilder {
         return terms;
     }
 
-    /** What no chain looks for can match in any document that {@code query} reads, so none may be held back. */
-    private void requireReached(Condition condition) {
+    /**
+     * Unless a chain within the solutions themselves leads to a pattern, it can match in any document that {@code query}
+     * reads, so none may be held back.
+     */
+    private void requireConnected(int id, Conjunction conjunction) {
+        Set<Node> terms = findConnectedTerms(conjunction, step -> true);
+        Condition condition = table.getCondition(id);
         if (condition instanceof Condition.Pattern pattern) {
             Node graph = pattern.graph();
-            if (!reachedTerms.contains(pattern.getSubject())
-                    && !reachedTerms.contains(pattern.getObject())
-                    && (graph == null || (graph.isVariable() && !reachedTerms.contains(graph)))) {
-                throw new UnguardableException("a triple pattern is not connected to a seed");
+            if (!terms.contains(pattern.getSubject())
+                    && !terms.contains(pattern.getObject())
+                    && (graph == null || (graph.isVariable() && !terms.contains(graph)))) {
+                throw new UnguardableException("a triple pattern is not connected to a seed in its own scope");
             }
         } else if (condition instanceof Condition.GraphName graph
                 && (graph.name().isVariable()
-                        ? graph.matchesEmptyGraph() && !reachedTerms.contains(graph.name())
+                        ? graph.matchesEmptyGraph() && !terms.contains(graph.name())
                         : !isSeedDocument(graph.name()))) {
             throw new UnguardableException("a graph name is not connected to a seed");
         }
@@ -154,27 +160,25 @@ final class GuardBuilder {
     /** The {@code query} rule joins patterns by variable name alone, so a chain may lead in from another scope. */
     private Conjunction selectUsableConditions(List<Step> chain, Conjunction conjunction) {
         BitSet conditions = conjunction.collectConditions();
-        Set<Node> anchors = findAnchors(conjunction);
+        Set<Node> anchors = anchorsByConjunction.computeIfAbsent(conjunction, unused -> findConnectedTerms(conjunction, step -> !step.isInverse()));
         if (anchors.contains(chain.get(0).source())
                 && chain.stream().allMatch(step -> conditions.get(step.pattern()))) {
             return conjunction;
         }
-        // Such a chain may be the one that finds the triples of the outer conditions. And unless the solutions contain
-        // a chain of their own, they need every document of this one, whatever its other variables are bound to.
+        // Such a chain may be the one that finds the triples of the outer conditions. And if the solutions reach its end
+        // only backwards, they may need every document of this chain, whatever its other variables are bound to.
         return anchors.contains(chain.get(chain.size() - 1).source())
                 ? Conjunction.EMPTY.withLocal(conditions)
                 : Conjunction.EMPTY;
     }
 
-    /** Returns the terms to which the patterns of {@code conjunction} lead from a seed, subject to object. */
-    private Set<Node> findAnchors(Conjunction conjunction) {
-        return anchorsByConjunction.computeIfAbsent(conjunction, unused -> {
-            BitSet conditions = conjunction.collectConditions();
-            Set<Var> starts = table.collectVariables(
-                    ConditionTable.selectIds(conditions, id -> table.getCondition(id) instanceof Condition.Values));
-            starts.retainAll(analysis.getSeedVariables());
-            return findReachedTerms(starts, step -> !step.isInverse() && conditions.get(step.pattern()));
-        });
+    /** Returns the terms that the steps in {@code isUsable} reach from a seed through {@code conjunction} alone. */
+    private Set<Node> findConnectedTerms(Conjunction conjunction, Predicate<Step> isUsable) {
+        BitSet conditions = conjunction.collectConditions();
+        Set<Var> starts = table.collectVariables(
+                ConditionTable.selectIds(conditions, id -> table.getCondition(id) instanceof Condition.Values));
+        starts.retainAll(analysis.getSeedVariables());
+        return findReachedTerms(starts, isUsable.and(step -> conditions.get(step.pattern())));
     }
 
     private Step createInnerStep(Step step, Condition.Pattern pattern) {

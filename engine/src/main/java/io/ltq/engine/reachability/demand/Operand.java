@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,16 +75,9 @@ record Operand(
                         extendConjunctions(surroundings).stream().map(toOuter).toList())));
     }
 
-    /** Returns this operand behind a barrier that only the surrounding conditions in {@code isPassed} cross. */
-    Operand withBarrier(IntPredicate isPassed) {
-        return new Operand(
-                alternatives,
-                boundVariables,
-                mentionedVariables,
-                surroundings -> collectConjunctions(surroundings.stream()
-                        .map(conjunction -> conjunction.retainConditions(isPassed))
-                        .distinct()
-                        .toList()));
+    /** Returns this operand behind a barrier that no surrounding condition crosses. */
+    Operand withoutSurroundings() {
+        return new Operand(alternatives, boundVariables, mentionedVariables, surroundings -> collectConjunctions(List.of(Conjunction.EMPTY)));
     }
 
     /** Returns this operand with the guarantees of one that has a solution whatever its input. */

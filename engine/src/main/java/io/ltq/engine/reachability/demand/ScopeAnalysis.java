@@ -175,7 +175,7 @@ final class ScopeAnalysis {
         if (op instanceof OpSlice) {
             // Which rows a slice keeps may depend on their arrival order.
             isDeterministic = false;
-            return input.withBarrier(id -> false);
+            return input.withoutSurroundings();
         }
         return input;
     }
@@ -190,7 +190,7 @@ final class ScopeAnalysis {
         return input.joinWith(createPatterns(List.of(new Condition.GraphName(name, matchesEmptyGraph))));
     }
 
-    /** Only the threshold crosses an aggregate. Its key is then a grouping key, so it keeps or drops whole groups. */
+    /** Only the grouping keys are visible outside, and a condition on those keeps or drops whole groups. */
     private Operand translateGroup(OpGroup op, Environment environment) {
         VarExprList keys = op.getGroupVars();
         Environment inner = environment.withSharedVariables(
@@ -200,8 +200,7 @@ final class ScopeAnalysis {
             ExprList arguments = aggregate.getAggregator().getExprList();
             expressions.addAll(arguments == null ? List.of() : arguments.getList());
         }
-        Operand groups = addExpressions(translateOperator(op.getSubOp(), inner), expressions, inner)
-                .withBarrier(id -> table.getCondition(id) instanceof Condition.Threshold);
+        Operand groups = addExpressions(translateOperator(op.getSubOp(), inner), expressions, inner);
         return keys.isEmpty() ? groups.withoutConditions() : groups;
     }
 

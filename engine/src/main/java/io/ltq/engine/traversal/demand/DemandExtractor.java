@@ -43,7 +43,7 @@ public final class DemandExtractor implements LinkExtractor {
             List<PinnedDocument> pinnedDocuments) {
         DemandRule demand = requireNonNull(rule.demand());
         this.documents = documents;
-        gate = new LinkGate(documents);
+        gate = new LinkGate(dictionary, documents);
         pinnedDocuments.forEach(pinned -> gate.releaseUrl(pinned.urlTerm()));
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
         linkQuery = new AuxiliaryQuery(requireNonNull(demand.linkPlan())
@@ -62,6 +62,8 @@ public final class DemandExtractor implements LinkExtractor {
     @Override
     public void onDocumentSettled(Document document) {
         walk.onDocumentSettled(document);
+        // A redirect, an extended profile or a required path may have led here, past links that are still held.
+        gate.releaseUrl(document.getUrlTerm());
         if (document.isRead()) {
             linkQuery.addDocument(document);
         }
@@ -124,7 +126,7 @@ public final class DemandExtractor implements LinkExtractor {
     }
 
     private void acceptLink(int[] terms) {
-        int urlTerm = documents.internUrl(terms[0]);
+        int urlTerm = gate.internUrl(terms[0]);
         if (urlTerm == NONE) {
             return;
         }

@@ -6,16 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One reachable URL of a query. Its outcome is set once. Confined to the query's thread. */
 public final class Document {
-    private static final int NO_INDEX = -1;
-
+    private final int index;
     private final int urlTerm;
     private final @Nullable Document supplier;
 
     /** The visit whose walk found this document; null for a seed, a redirect target and under a pattern rule. */
     final @Nullable Visit discoveringVisit;
-
-    /** {@link #NO_INDEX} while a guard holds this document back from the table. */
-    int index = NO_INDEX;
 
     /** Null for a read document, whose outcome is in {@link #content}. */
     @Nullable
@@ -52,13 +48,14 @@ public final class Document {
     /** See {@link EdgeIndex}; built on the first step in this document. */
     long @Nullable [] edges;
 
-    Document(int urlTerm, @Nullable Document supplier, @Nullable Visit discoveringVisit) {
+    Document(int index, int urlTerm, @Nullable Document supplier, @Nullable Visit discoveringVisit) {
+        this.index = index;
         this.urlTerm = urlTerm;
         this.supplier = supplier;
         this.discoveringVisit = discoveringVisit;
     }
 
-    /** Returns the index in the table, which is greater than the supplier's. */
+    /** Returns the index in discovery order, which is greater than the supplier's. */
     public int getIndex() {
         return index;
     }
@@ -103,10 +100,6 @@ public final class Document {
     /** Returns whether the document has its outcome. */
     public boolean isSettled() {
         return isRead() || unreadOutcome != null;
-    }
-
-    boolean isAdmitted() {
-        return index != NO_INDEX;
     }
 
     public boolean isRead() {

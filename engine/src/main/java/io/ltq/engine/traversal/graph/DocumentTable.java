@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Outcome;
@@ -19,8 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents that one query has reached, which become its manifest. Confined to the query's thread. A linked document is
- * first <em>found</em>, which lets a walk wait for it, and then <em>admitted</em>; only a {@link LinkGate} separates the two.
+ * The documents that one query has reached, which become its manifest. Confined to the query's thread.
  *
  * <p>Invariants: there is one document per URL; the redirects form a forest of depth at most {@link #MAX_REDIRECTS}.
  */
@@ -35,14 +33,13 @@ public final class DocumentTable {
     private final DocumentScope scope;
     private final Consumer<Document> discoveryListener;
     private final List<Document> documents = new ArrayList<>();
-    private final PatternLosses losses = new PatternLosses(documents, this::findDocument);
+    private final PatternLosses losses = new PatternLosses(documents);
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
     private final ContentArena contents = new ContentArena();
     private final Prefetcher prefetcher = new Prefetcher();
     private final BitSet unconditionalIndexes = new BitSet();
     private BitSet speculativeIndexes = new BitSet();
-    private int foundCount;
     private Document[] documentsByUrlTerm = new Document[0];
     private long contentBytes;
 
@@ -54,8 +51,7 @@ public final class DocumentTable {
 
     /** Adds the document of {@code seed}, whatever the scope, and returns it. */
     public Document addSeed(String seed) {
-        int urlTerm = dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed)));
-        return admitUnconditionally(createIfAbsent(urlTerm, null, null));
+        return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, null);
     }
 
     /** Returns whether the document of {@code seed}, after redirects, was read. */
@@ -63,29 +59,16 @@ public final class DocumentTable {
         return addSeed(seed).followRedirects().isRead();
     }
 
-    /** Returns the term of the URL of the document of {@code term}, whatever the scope, or NONE if it has none. */
-    public int internUrl(int term) {
-        int termLength = dictionary.getLength(term);
-        return internUrl(
-                term, DocumentScope.findUrlLength(dictionary.getArray(term), dictionary.getOffset(term), termLength));
-    }
-
-    /** As {@link #findLink}, and admits the document unconditionally. */
-    @Nullable
-    Document addLink(int sourceTerm, int predicate, int term, Document supplier, @Nullable Visit visit) {
-        Document document = findLink(sourceTerm, predicate, term, supplier, visit);
-        return document == null ? null : admitUnconditionally(document);
-    }
-
     /**
-     * Returns the document of {@code term}, or null if it has none in the scope. {@code predicate} links {@code
-     * sourceTerm} with {@code term}, in either direction.
+     * Makes the document of {@code term} reachable and returns it, or returns null if it has none in the scope.
+     * {@code predicate} links {@code sourceTerm} with {@code term}, in either direction.
      */
     @Nullable
-    Document findLink(int sourceTerm, int predicate, int term, Document supplier, @Nullable Visit visit) {
+    Document addLink(int sourceTerm, int predicate, int term, Document supplier, @Nullable Visit visit) {
         byte[] bytes = dictionary.getArray(term);
         int offset = dictionary.getOffset(term);
-        int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(term));
+        int termLength = dictionary.getLength(term);
+        int urlLength = DocumentScope.findUrlLength(bytes, offset, termLength);
         if (urlLength == 0) {
             return null;
         }
@@ -93,30 +76,23 @@ public final class DocumentTable {
             Document seedDocument = findDocument(dictionary.findEncoded(bytes, offset, urlLength));
             return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
         }
-        int previousCount = foundCount;
-        Document document = createIfAbsent(internUrl(term, urlLength), supplier, visit);
-        if (foundCount > previousCount) {
+        int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
+        int nextIndex = documents.size();
+        Document document = addDocument(urlTerm, supplier, visit);
+        if (documents.size() > nextIndex) {
             document.linkSource = sourceTerm;
             document.linkPredicate = predicate;
         }
         return document;
     }
 
-    /** Adds a document that has been found to the table, unless it is there. */
-    void admitDocument(Document document) {
-        if (!document.isAdmitted()) {
-            document.index = documents.size();
-            documents.add(document);
-            if (document.getSupplier() != null) {
-                document.getSupplier().isSupplier = true;
-            }
-            discoveryListener.accept(document);
-        }
+    /** Declares that the rule demands {@code document} whatever the link queries yield, as it does a seed's. */
+    void markUnconditional(Document document) {
+        unconditionalIndexes.set(document.getIndex());
     }
 
-    /** Returns whether {@code document} is a seed's, or linked by a rule that has no guards. */
     boolean isUnconditional(Document document) {
-        return document.isAdmitted() && unconditionalIndexes.get(document.getIndex());
+        return document.getSupplier() == null || unconditionalIndexes.get(document.getIndex());
     }
 
     /** Declares the documents that the rule does not demand over the final set of documents read. */
@@ -194,7 +170,7 @@ public final class DocumentTable {
     public long getRetainedBytes() {
         return contentBytes
                 + losses.getRetainedBytes()
-                + (long) DOCUMENT_BYTES * foundCount
+                + (long) DOCUMENT_BYTES * documents.size()
                 + 4L * documentsByUrlTerm.length;
     }
 
@@ -209,40 +185,28 @@ public final class DocumentTable {
         if (chainEnd == source || chainLength > MAX_REDIRECTS) {
             return false;
         }
-        source.redirectTarget = createIfAbsent(locationTerm, source, null);
-        admitDocument(source.redirectTarget);
+        source.redirectTarget = addDocument(locationTerm, source, null);
         chainEnd = source.followRedirects();
         chainEnd.incomingRedirectCount = (byte) Math.max(chainEnd.incomingRedirectCount, chainLength);
         return true;
     }
 
-    /** Returns the document of {@code urlTerm} if it has been found, admitted or not. */
     @Nullable
     Document findDocument(int urlTerm) {
         return urlTerm < documentsByUrlTerm.length ? documentsByUrlTerm[urlTerm] : null;
     }
 
-    private int internUrl(int term, int urlLength) {
-        if (urlLength == 0) {
-            return NONE;
-        }
-        return urlLength == dictionary.getLength(term) ? term : dictionary.internPrefix(term, urlLength);
-    }
-
-    /** Admits a document that has been found, which is then never speculative. */
-    Document admitUnconditionally(Document document) {
-        admitDocument(document);
-        unconditionalIndexes.set(document.getIndex());
-        return document;
-    }
-
-    private Document createIfAbsent(int urlTerm, @Nullable Document supplier, @Nullable Visit visit) {
+    private Document addDocument(int urlTerm, @Nullable Document supplier, @Nullable Visit visit) {
         Document document = findDocument(urlTerm);
         if (document == null) {
-            document = new Document(urlTerm, supplier, visit);
+            document = new Document(documents.size(), urlTerm, supplier, visit);
+            documents.add(document);
             documentsByUrlTerm = ObjectArrays.grow(documentsByUrlTerm, urlTerm + 1);
             documentsByUrlTerm[urlTerm] = document;
-            foundCount++;
+            if (supplier != null) {
+                supplier.isSupplier = true;
+            }
+            discoveryListener.accept(document);
         }
         return document;
     }

@@ -1,5 +1,9 @@
 package io.ltq.engine.traversal.graph;
 
+import static io.ltq.engine.rdf.TermDictionary.NONE;
+
+import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.reachability.DocumentScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,25 +11,37 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Decides which of the documents that the walk of the {@code query} rule finds enter the table under {@code demand}.
  * A URL is <em>demanded</em> once a monotone link query has it, and <em>released</em> if it may be fetched, which top-k
- * and a takeover also allow provisionally. Confined to the query's thread.
+ * and a takeover also allow provisionally, or has been fetched for another reason. Confined to the query's thread.
  *
  * <p>Invariant: a document that the walk has found is in the table if its URL is released, whichever came first.
  */
 public final class LinkGate {
     private static final int PROFILE_LINK_BYTES = 64;
 
+    private final TermDictionary dictionary;
     private final DocumentTable documents;
+    private final HeldLinks heldLinks;
     private final BitSet demandedUrlTerms = new BitSet();
     private final BitSet releasedUrlTerms = new BitSet();
     private final Map<Document, List<Document>> profilesByDocument = new HashMap<>();
+    private Consumer<HeldLinks.Link> linkFollower = link -> {};
     private int profileLinkCount;
 
-    public LinkGate(DocumentTable documents) {
+    public LinkGate(TermDictionary dictionary, DocumentTable documents) {
+        this.dictionary = dictionary;
         this.documents = documents;
+        heldLinks = new HeldLinks(dictionary);
+    }
+
+    /** Returns the term of the URL of the document of {@code term}, or NONE if it has none. */
+    public int internUrl(int term) {
+        int urlLength = findUrlLength(term);
+        return urlLength == 0 ? NONE : dictionary.internPrefix(term, urlLength);
     }
 
     public void demandUrl(int urlTerm) {
@@ -34,10 +50,9 @@ public final class LinkGate {
     }
 
     public void releaseUrl(int urlTerm) {
-        releasedUrlTerms.set(urlTerm);
-        Document document = documents.findDocument(urlTerm);
-        if (document != null) {
-            documents.admitDocument(document);
+        if (!releasedUrlTerms.get(urlTerm)) {
+            releasedUrlTerms.set(urlTerm);
+            heldLinks.removeLinks(urlTerm, linkFollower);
         }
     }
 
@@ -54,7 +69,6 @@ public final class LinkGate {
     public boolean isOpen(int urlTerm) {
         Document document = documents.findDocument(urlTerm);
         return document != null
-                && document.isAdmitted()
                 && !document.followRedirects().isSettled();
     }
 
@@ -86,12 +100,25 @@ public final class LinkGate {
     }
 
     public long getRetainedBytes() {
-        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE
+        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE + heldLinks.getRetainedBytes()
                 + (long) PROFILE_LINK_BYTES * profileLinkCount;
     }
 
-    boolean isReleased(Document document) {
-        return releasedUrlTerms.get(document.getUrlTerm());
+    /** Sets the action that takes a held link up again. It must offer the link to {@link #holdLink} once more. */
+    void setLinkFollower(Consumer<HeldLinks.Link> follower) {
+        linkFollower = follower;
+    }
+
+    /** Holds a link back unless its URL is released or in the table, or it has none, and returns whether it did. */
+    boolean holdLink(long edge, int state, Visit visit, Document supplier) {
+        int term = EdgeIndex.getTarget(edge);
+        int urlLength = findUrlLength(term);
+        int urlTerm = dictionary.findEncoded(dictionary.getArray(term), dictionary.getOffset(term), urlLength);
+        if (urlLength == 0 || releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
+            return false;
+        }
+        heldLinks.addLink(new HeldLinks.Link(edge, state, visit, supplier), urlLength);
+        return true;
     }
 
     /** Records that {@code document} links one of its own terms to the extended profile {@code profile}. */
@@ -100,5 +127,9 @@ public final class LinkGate {
                 .computeIfAbsent(document, unused -> new ArrayList<>(1))
                 .add(profile);
         profileLinkCount++;
+    }
+
+    private int findUrlLength(int term) {
+        return DocumentScope.findUrlLength(dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
     }
 }

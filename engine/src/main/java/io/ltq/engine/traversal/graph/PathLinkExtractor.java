@@ -71,6 +71,9 @@ final class PathLinkExtractor implements LinkExtractor {
         edgeIndex = new EdgeIndex(automaton, dictionary);
         visitedTermsByState = new BitSet[automaton.getStateCount()];
         Arrays.setAll(visitedTermsByState, state -> new BitSet());
+        if (gate != null) {
+            gate.setLinkFollower(link -> followLink(link.edge, link.state, link.visit, link.supplier));
+        }
         for (PathAutomaton.Start start : automaton.getStarts()) {
             Document document = documents.addSeed(start.seed());
             documents.getLosses().recordState(document, start.state());
@@ -181,36 +184,37 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     private void followEdge(long edge, int state, Expansion origin) {
-        int term = EdgeIndex.getTarget(edge);
-        Document ownDocument = findLink(edge, origin);
-        boolean hasTransitions = !automaton.getTransitions(state).isEmpty();
-        if (hasTransitions) {
-            addExpansion(origin.visit, origin.document, term, state);
+        followLink(edge, state, origin.visit, origin.document);
+        if (!automaton.getTransitions(state).isEmpty()) {
+            addExpansion(origin.visit, origin.document, EdgeIndex.getTarget(edge), state);
         }
+    }
+
+    /** Continues the walk of {@code visit} in the own document of the target of {@code edge}. */
+    private void followLink(long edge, int state, Visit visit, Document supplier) {
+        if (gate != null && gate.holdLink(edge, state, visit, supplier)) {
+            return;
+        }
+        Document ownDocument = addLink(edge, visit, supplier);
         if (ownDocument == null) {
             return;
         }
         documents.getLosses().recordState(ownDocument, state);
-        if (gate == null || gate.isReleased(ownDocument)) {
-            documents.admitDocument(ownDocument);
-        }
-        if (hasTransitions && ownDocument != origin.document) {
-            addVisit(term, state, ownDocument, origin.visit);
+        int term = EdgeIndex.getTarget(edge);
+        if (ownDocument != supplier && !automaton.getTransitions(state).isEmpty()) {
+            addVisit(term, state, ownDocument, visit);
         } else if (automaton.usesExtendedProfile(state)) {
-            if (!ownDocument.isSettled()
-                    && ownDocument.profileSubject == NONE
-                    && ownDocument.discoveringVisit == origin.visit) {
+            if (!ownDocument.isSettled() && ownDocument.profileSubject == NONE && ownDocument.discoveringVisit == visit) {
                 ownDocument.profileSubject = term;
             } else if (mayHaveProfileLinks(ownDocument)) {
-                addVisit(term, state, ownDocument, origin.visit);
+                addVisit(term, state, ownDocument, visit);
             }
         }
     }
 
     private void followProfileEdge(long edge, Expansion origin) {
-        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? findLink(edge, origin) : null;
+        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? addLink(edge, origin.visit, origin.document) : null;
         if (profile != null) {
-            documents.admitDocument(profile);
             if (gate != null) {
                 gate.addProfileLink(origin.document, profile);
             }
@@ -223,10 +227,9 @@ final class PathLinkExtractor implements LinkExtractor {
         }
     }
 
-    private @Nullable Document findLink(long edge, Expansion origin) {
+    private @Nullable Document addLink(long edge, Visit visit, Document supplier) {
         int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
-        return documents.findLink(
-                EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), origin.document, origin.visit);
+        return documents.addLink(EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), supplier, visit);
     }
 
     private static boolean mayHaveProfileLinks(Document document) {

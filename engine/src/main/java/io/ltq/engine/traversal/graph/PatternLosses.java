@@ -1,7 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ltq.api.Outcome;
 import io.ltq.engine.reachability.PathAutomaton;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Attributes failed and skipped documents to the triple patterns that were to be looked up in them or below them. It
@@ -27,11 +24,9 @@ public final class PatternLosses {
     private static final int KEY_BYTES = 16;
 
     private final List<Document> documents;
-    private final IntFunction<@Nullable Document> documentOfUrlTerm;
     private final LongOpenHashSet furtherStateKeys = new LongOpenHashSet(0);
 
-    PatternLosses(List<Document> documents, IntFunction<@Nullable Document> documentOfUrlTerm) {
-        this.documentOfUrlTerm = documentOfUrlTerm;
+    PatternLosses(List<Document> documents) {
         this.documents = documents;
     }
 
@@ -39,7 +34,7 @@ public final class PatternLosses {
         if (document.firstState == NO_STATE) {
             document.firstState = (short) state;
         } else if (document.firstState != state && !document.isRead()) {
-            furtherStateKeys.add((long) document.getUrlTerm() * PathAutomaton.MAX_STATES + state);
+            furtherStateKeys.add((long) document.getIndex() * PathAutomaton.MAX_STATES + state);
         }
     }
 
@@ -75,7 +70,7 @@ public final class PatternLosses {
     private Map<Document, BitSet> collectFurtherPatterns(IntFunction<BitSet> patternsOfState) {
         Map<Document, BitSet> patterns = new HashMap<>();
         furtherStateKeys.forEach((long key) -> addPatterns(
-                requireNonNull(documentOfUrlTerm.apply((int) (key / PathAutomaton.MAX_STATES))),
+                documents.get((int) (key / PathAutomaton.MAX_STATES)),
                 patternsOfState.apply((int) (key % PathAutomaton.MAX_STATES)),
                 patterns));
         for (Document document : documents) {

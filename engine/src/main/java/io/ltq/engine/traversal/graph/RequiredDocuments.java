@@ -110,7 +110,7 @@ public final class RequiredDocuments implements LinkExtractor {
         if (document == null) {
             throw createFailure(copy, "it is outside reachability.within");
         }
-        documents.admitUnconditionally(document);
+        documents.markUnconditional(document);
         copiesByIndex.put(document.getIndex(), copy);
         unsettledCount++;
         if (document.isSettled()) {
