@@ -51,7 +51,9 @@ final class IncrementalEvaluator implements Evaluator {
         if (isAuxiliary) {
             dataset.shareTables();
         }
-        this.root = isAuxiliary ? context.createBlockedInput(plan.root()) : plan.root().createOperator(context);
+        this.root = isAuxiliary
+                ? context.createBlockedInput(plan.root())
+                : plan.root().createOperator(context);
         this.results = context.getRegistry().registerState(new ResultStream(plan, context, sink));
         this.prefixes = prefixes;
         this.limitsPreviews = !isAuxiliary;

@@ -170,7 +170,8 @@ class GuardScopeTest {
 
     @Test
     void outerConditionKeepsOrDropsWholeGroups() {
-        String query = "SELECT * { " + POSTS + "OPTIONAL { SELECT ?post (COUNT(*) AS ?likes) { ?post :like/:by ?fan } GROUP BY ?post } }";
+        String query = "SELECT * { " + POSTS
+                + "OPTIONAL { SELECT ?post (COUNT(*) AS ?likes) { ?post :like/:by ?fan } GROUP BY ?post } }";
 
         assertReadsBeyondPosts(query, 2, "like1", "like2");
     }
@@ -180,7 +181,8 @@ class GuardScopeTest {
     void nestedOptionalOnVariableOfOutermostPatternDisablesGuards() {
         fixture.getWeb().putTurtle("graz", "<graz> :in 'Graz' ; :like <like1> . <like1> :reply <reply1> .");
         fixture.getWeb().putTurtle("like3", "<reply1> :parent <linz> .");
-        String query = "SELECT * { " + POSTS + "?post :like ?like OPTIONAL { ?like :reply ?reply OPTIONAL { ?reply :parent ?post } } }";
+        String query = "SELECT * { " + POSTS
+                + "?post :like ?like OPTIONAL { ?like :reply ?reply OPTIONAL { ?reply :parent ?post } } }";
 
         assertThat(DemandFixture.listPaths(fixture.runQuery(query, 1))).contains("like3");
     }

@@ -37,7 +37,8 @@ class DemandWorkloadTest {
 
     @Test
     void feedsOverDatedContainersNeedFewerUrlsForSameRows() {
-        assertThat(compareRules(WorldSettings.of(Variant.HEALTHY, Variant.DATED_CONTAINERS), 4)).isGreaterThanOrEqualTo(6);
+        assertThat(compareRules(WorldSettings.of(Variant.HEALTHY, Variant.DATED_CONTAINERS), 4))
+                .isGreaterThanOrEqualTo(6);
     }
 
     /** It reads nine times the posts that {@code query} does within the budget, and holds back their likes. */
@@ -47,7 +48,8 @@ class DemandWorkloadTest {
         World world = createWorld(WorldSettings.of(Variant.HEALTHY, Variant.HUB));
         WorkloadQuery query = new Workload(world).sampleQuery(QueryShape.HUB, new Random(1), 0);
 
-        QueryEvent.End end = Simulation.getEnd(runQuery(world, query, Reachability.Rule.DEMAND).query());
+        QueryEvent.End end = Simulation.getEnd(
+                runQuery(world, query, Reachability.Rule.DEMAND).query());
 
         assertThat(end.reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
         assertThat(end.rowCount()).isGreaterThan(10_000);
@@ -69,8 +71,12 @@ class DemandWorkloadTest {
             Run expected = runQuery(world, query, Reachability.Rule.QUERY);
             Run actual = runQuery(world, query, Reachability.Rule.DEMAND);
 
-            assertThat(Simulation.listRows(actual.query()).stream().map(QueryEvent.Row::bindings).toList())
-                    .containsExactlyInAnyOrderElementsOf(Simulation.listRows(expected.query()).stream().map(QueryEvent.Row::bindings).toList());
+            assertThat(Simulation.listRows(actual.query()).stream()
+                            .map(QueryEvent.Row::bindings)
+                            .toList())
+                    .containsExactlyInAnyOrderElementsOf(Simulation.listRows(expected.query()).stream()
+                            .map(QueryEvent.Row::bindings)
+                            .toList());
             // The first of 20 listed posts arrives later than the first of thousands.
             if (!query.shape().readsTimelines()) {
                 assertThat(actual.firstResultMillis()).isLessThanOrEqualTo(expected.firstResultMillis());
@@ -85,10 +91,12 @@ class DemandWorkloadTest {
         SimulatedScheduler scheduler = new SimulatedScheduler();
         WorldFetcher fetcher = new WorldFetcher(world, scheduler);
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, scheduler, () -> scheduler, scheduler);
-        QueryRequest request = QueryRequest.newBuilder(query.sparql()).setReachability(Reachability.ofRule(rule)).build();
+        QueryRequest request = QueryRequest.newBuilder(query.sparql())
+                .setReachability(Reachability.ofRule(rule))
+                .build();
         Caller caller = new Caller(Integer.toString(query.viewer()), null);
-        CompletableFuture<QueryHandle> acceptance =
-                engine.startQuery(engine.prepareQuery(request), "query-1", caller, new SimulatedLog(scheduler, List.of()));
+        CompletableFuture<QueryHandle> acceptance = engine.startQuery(
+                engine.prepareQuery(request), "query-1", caller, new SimulatedLog(scheduler, List.of()));
         scheduler.runUntil(acceptance::isDone);
         QueryHandle handle = acceptance.join();
         long firstResultMillis = Long.MAX_VALUE;

@@ -57,7 +57,10 @@ public final class InterleavedHomepagesBenchmark {
         Reachability.Rule rule = arguments.length > 2
                 ? Reachability.Rule.valueOf(arguments[2].toUpperCase(Locale.ROOT))
                 : Reachability.Rule.QUERY;
-        Variant[] variants = Arrays.stream(arguments).skip(3).map(name -> Variant.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'))).toArray(Variant[]::new);
+        Variant[] variants = Arrays.stream(arguments)
+                .skip(3)
+                .map(name -> Variant.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_')))
+                .toArray(Variant[]::new);
         for (int remainingRuns = Integer.parseInt(arguments[0]); remainingRuns > 0; remainingRuns--) {
             InterleavedHomepagesBenchmark benchmark = new InterleavedHomepagesBenchmark(rule, variants);
             benchmark.runQueries(Integer.parseInt(arguments[1]));

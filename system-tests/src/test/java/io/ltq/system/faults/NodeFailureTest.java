@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
+import io.ltq.api.Reachability;
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.Faults;
 import io.ltq.system.harness.PromiseAssertions;
 import io.ltq.system.harness.Threads;
+import io.ltq.system.harness.UserQuery;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -28,6 +30,17 @@ class NodeFailureTest extends SharedDeploymentTest {
                 deployment, run -> run.findStreamingQuery().executor().killProcess());
 
         assertThat(records.stream().filter(QueryRecord::wasResumed).count()).isPositive();
+    }
+
+    @Test
+    void resumesQueriesUnderTheDemandRule() throws Exception {
+        List<QueryRecord> records = FaultRun.recordScenario(
+                deployment,
+                random -> UserQuery.sampleHomepage(deployment.getWorld(), random)
+                        .withOptions(request -> request.setReachability(Reachability.ofRule(Reachability.Rule.DEMAND))),
+                run -> run.findStreamingQuery().executor().killProcess());
+
+        assertThat(FaultRun.verifyRecords(deployment, records)).anyMatch(QueryRecord::wasResumed);
     }
 
     @Test

@@ -40,7 +40,9 @@ class SolidFeedTest {
 
     @Test
     void readsNewestTwentyPostsOfEightFolloweesInAtMostSixtyRequests() throws IOException {
-        List<String> names = IntStream.rangeClosed(0, FOLLOWEE_COUNT).mapToObj(index -> "user" + index).toList();
+        List<String> names = IntStream.rangeClosed(0, FOLLOWEE_COUNT)
+                .mapToObj(index -> "user" + index)
+                .toList();
         try (SolidServer server = new SolidServer(directory.resolve("solid"), names);
                 TestCluster cluster = TestCluster.start(
                         directory.resolve("cluster"),
@@ -73,14 +75,18 @@ class SolidFeedTest {
                 }
             }
 
-            assertThat(texts).isEqualTo(IntStream.range(0, 20).mapToObj(age -> "post " + age).toList());
+            assertThat(texts)
+                    .isEqualTo(IntStream.range(0, 20)
+                            .mapToObj(age -> "post " + age)
+                            .toList());
             assertThat(server.listArrivalNanos("/user")).hasSizeLessThanOrEqualTo(60);
         }
     }
 
     /** Writes the server's files, because only a file's time sets {@code dc:modified}. Post 0 is the newest. */
     private void writePods(List<String> names) throws IOException {
-        List<Integer> ages = IntStream.range(0, FOLLOWEE_COUNT * POSTS_PER_FOLLOWEE).boxed().collect(Collectors.toList());
+        List<Integer> ages =
+                IntStream.range(0, FOLLOWEE_COUNT * POSTS_PER_FOLLOWEE).boxed().collect(Collectors.toList());
         Collections.shuffle(ages, new Random(1));
         Iterator<Integer> nextAges = ages.iterator();
         for (String name : names.subList(1, names.size())) {
@@ -94,7 +100,8 @@ class SolidFeedTest {
                     """);
             for (int index = 0; index < POSTS_PER_FOLLOWEE; index++) {
                 int age = nextAges.next();
-                Path post = Files.writeString(container.resolve(index + ".ttl"), "<> <urn:example:text> 'post " + age + "' .");
+                Path post = Files.writeString(
+                        container.resolve(index + ".ttl"), "<> <urn:example:text> 'post " + age + "' .");
                 Files.setLastModifiedTime(post, FileTime.from(Instant.ofEpochSecond(1_700_000_000L - 60L * age)));
             }
         }

@@ -63,7 +63,8 @@ public final class DatasetInput {
     public RowTable createPatternTable(TriplePattern pattern) {
         return sharedTables == null
                 ? addPatternTable(pattern)
-                : sharedTables.computeIfAbsent(new TableKey(pattern.triple(), pattern.graph()), key -> addPatternTable(pattern));
+                : sharedTables.computeIfAbsent(
+                        new TableKey(pattern.triple(), pattern.graph()), key -> addPatternTable(pattern));
     }
 
     private RowTable addPatternTable(TriplePattern pattern) {

@@ -53,7 +53,10 @@ public final class DemandCompiler {
         } catch (UnguardableException e) {
             return createUnguardedRule(requireNonNull(e.getMessage()));
         } catch (LtqException e) {
-            return createUnguardedRule(e.getCode() == ErrorCode.REQUEST_TOO_LARGE ? "its link queries are too large" : "its link queries do not compile: " + e.getDetail());
+            return createUnguardedRule(
+                    e.getCode() == ErrorCode.REQUEST_TOO_LARGE
+                            ? "its link queries are too large"
+                            : "its link queries do not compile: " + e.getDetail());
         }
     }
 
@@ -109,7 +112,9 @@ public final class DemandCompiler {
 
     private String formatUnion(boolean hasKey) {
         StringJoiner branches = new StringJoiner(" UNION ").setEmptyValue("{ VALUES ?link {} }");
-        guards.stream().filter(guard -> (guard.key() != null) == hasKey).forEach(guard -> branches.add(formatBranch(guard)));
+        guards.stream()
+                .filter(guard -> (guard.key() != null) == hasKey)
+                .forEach(guard -> branches.add(formatBranch(guard)));
         return branches.toString();
     }
 

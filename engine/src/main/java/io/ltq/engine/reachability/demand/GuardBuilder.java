@@ -43,6 +43,7 @@ final class GuardBuilder {
     private final Map<Step, Step> innerStepsByStep = new HashMap<>();
     /** The terms to which the patterns of a conjunction lead from a seed, subject to object. */
     private final Map<Conjunction, Set<Node>> anchorsByConjunction = new HashMap<>();
+
     private final Set<Node> reachedTerms;
     private final List<Guard> guards = new ArrayList<>();
     private int derivedGuardCount;
@@ -66,7 +67,9 @@ final class GuardBuilder {
     /** Returns guards of which none covers another, or throws {@link UnguardableException}. */
     static List<Guard> buildGuards(ScopeAnalysis analysis, Set<Node> seeds) {
         GuardBuilder builder = new GuardBuilder(analysis, seeds);
-        analysis.getConjunctions().forEach((id, conjunctions) -> conjunctions.forEach(conjunction -> builder.requireConnected(id, conjunction)));
+        analysis.getConjunctions()
+                .forEach((id, conjunctions) ->
+                        conjunctions.forEach(conjunction -> builder.requireConnected(id, conjunction)));
         for (Node source : builder.stepsBySource.keySet()) {
             if (seeds.contains(source) || analysis.getSeedVariables().contains(source)) {
                 builder.extendChain(new ArrayList<>(), source);
@@ -160,12 +163,14 @@ final class GuardBuilder {
     /** The {@code query} rule joins patterns by variable name alone, so a chain may lead in from another scope. */
     private Conjunction selectUsableConditions(List<Step> chain, Conjunction conjunction) {
         BitSet conditions = conjunction.collectConditions();
-        Set<Node> anchors = anchorsByConjunction.computeIfAbsent(conjunction, unused -> findConnectedTerms(conjunction, step -> !step.isInverse()));
+        Set<Node> anchors = anchorsByConjunction.computeIfAbsent(
+                conjunction, unused -> findConnectedTerms(conjunction, step -> !step.isInverse()));
         if (anchors.contains(chain.get(0).source())
                 && chain.stream().allMatch(step -> conditions.get(step.pattern()))) {
             return conjunction;
         }
-        // Such a chain may be the one that finds the triples of the outer conditions. And if the solutions reach its end
+        // Such a chain may be the one that finds the triples of the outer conditions. And if the solutions reach its
+        // end
         // only backwards, they may need every document of this chain, whatever its other variables are bound to.
         return anchors.contains(chain.get(chain.size() - 1).source())
                 ? Conjunction.EMPTY.withLocal(conditions)

@@ -23,7 +23,12 @@ final class GuardWriter {
      * @param key the variable that the threshold restricts, or null
      * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
      */
-    record GuardText(Var link, List<String> lines, List<String> reducedLines, @Nullable Var key, boolean isKeyListed) {}
+    record GuardText(
+            Var link,
+            List<String> lines,
+            List<String> reducedLines,
+            @Nullable Var key,
+            boolean isKeyListed) {}
 
     private final ConditionTable table;
     private final SparqlWriter writer;
@@ -76,9 +81,13 @@ final class GuardWriter {
      * would otherwise repeat their probes for each of the many links that fail them.
      */
     private List<String> formatReduced(Guard guard, BitSet ids) {
-        BitSet earlier = ConditionTable.selectIds(ids, id -> !table.isFilter(id) && !table.getVariables(id).contains(guard.link()));
+        BitSet earlier = ConditionTable.selectIds(
+                ids, id -> !table.isFilter(id) && !table.getVariables(id).contains(guard.link()));
         Set<Var> earlierVariables = table.collectVariables(earlier);
-        earlier.or(ConditionTable.selectIds(ids, id -> table.getCondition(id) instanceof Condition.Filter && earlierVariables.containsAll(table.getVariables(id))));
+        earlier.or(ConditionTable.selectIds(
+                ids,
+                id -> table.getCondition(id) instanceof Condition.Filter
+                        && earlierVariables.containsAll(table.getVariables(id))));
         BitSet unreduced = (BitSet) ids.clone();
         List<String> lines = new ArrayList<>();
         while (!earlier.isEmpty()) {

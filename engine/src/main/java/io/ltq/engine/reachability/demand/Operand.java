@@ -77,7 +77,11 @@ record Operand(
 
     /** Returns this operand behind a barrier that no surrounding condition crosses. */
     Operand withoutSurroundings() {
-        return new Operand(alternatives, boundVariables, mentionedVariables, surroundings -> collectConjunctions(List.of(Conjunction.EMPTY)));
+        return new Operand(
+                alternatives,
+                boundVariables,
+                mentionedVariables,
+                surroundings -> collectConjunctions(List.of(Conjunction.EMPTY)));
     }
 
     /** Returns this operand with the guarantees of one that has a solution whatever its input. */

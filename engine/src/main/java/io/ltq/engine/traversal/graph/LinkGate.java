@@ -68,8 +68,7 @@ public final class LinkGate {
     /** Returns whether the document of {@code urlTerm}, after redirects, is in the table and has no outcome yet. */
     public boolean isOpen(int urlTerm) {
         Document document = documents.findDocument(urlTerm);
-        return document != null
-                && !document.followRedirects().isSettled();
+        return document != null && !document.followRedirects().isSettled();
     }
 
     /**
@@ -100,7 +99,8 @@ public final class LinkGate {
     }
 
     public long getRetainedBytes() {
-        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE + heldLinks.getRetainedBytes()
+        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE
+                + heldLinks.getRetainedBytes()
                 + (long) PROFILE_LINK_BYTES * profileLinkCount;
     }
 
@@ -130,6 +130,7 @@ public final class LinkGate {
     }
 
     private int findUrlLength(int term) {
-        return DocumentScope.findUrlLength(dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
+        return DocumentScope.findUrlLength(
+                dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
     }
 }

@@ -204,7 +204,9 @@ final class PathLinkExtractor implements LinkExtractor {
         if (ownDocument != supplier && !automaton.getTransitions(state).isEmpty()) {
             addVisit(term, state, ownDocument, visit);
         } else if (automaton.usesExtendedProfile(state)) {
-            if (!ownDocument.isSettled() && ownDocument.profileSubject == NONE && ownDocument.discoveringVisit == visit) {
+            if (!ownDocument.isSettled()
+                    && ownDocument.profileSubject == NONE
+                    && ownDocument.discoveringVisit == visit) {
                 ownDocument.profileSubject = term;
             } else if (mayHaveProfileLinks(ownDocument)) {
                 addVisit(term, state, ownDocument, visit);
@@ -213,7 +215,9 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     private void followProfileEdge(long edge, Expansion origin) {
-        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge)) ? addLink(edge, origin.visit, origin.document) : null;
+        Document profile = edgeIndex.getProfileSymbols().get(EdgeIndex.getSymbol(edge))
+                ? addLink(edge, origin.visit, origin.document)
+                : null;
         if (profile != null) {
             if (gate != null) {
                 gate.addProfileLink(origin.document, profile);
