@@ -4,6 +4,8 @@ import static io.ltq.engine.rdf.ByteSearch.findEither;
 
 /** An absolute IRI in UTF-8, against which references are resolved as in RFC 3986, section 5.2. */
 public final class BaseIri {
+    private static final int MAX_USUAL_LENGTH = 256;
+
     private final byte[] base;
     private final int schemeEnd;
     private final int pathStart;
@@ -40,6 +42,11 @@ public final class BaseIri {
                 removeDotSegments(target, targetStart);
             }
         }
+    }
+
+    /** Returns the work of resolving a reference that its target's length may not show, which is 0 for usual bases. */
+    public int getExtraWork() {
+        return Math.max(0, base.length - MAX_USUAL_LENGTH);
     }
 
     /** Returns whether the reference has a scheme, so that its target is the same under every base. */

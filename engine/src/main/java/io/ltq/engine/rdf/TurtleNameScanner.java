@@ -9,9 +9,11 @@ final class TurtleNameScanner {
     private final TurtleInput input;
     private final TermBuffer terms;
     private final PrefixTable prefixes;
+    private final TripleCollector collector;
     private BaseIri base = new BaseIri(new byte[0]);
 
-    TurtleNameScanner(TurtleInput input, TermBuffer terms, PrefixTable prefixes) {
+    TurtleNameScanner(TurtleInput input, TermBuffer terms, PrefixTable prefixes, TripleCollector collector) {
+        this.collector = collector;
         this.prefixes = prefixes;
         this.input = input;
         this.terms = terms;
@@ -83,6 +85,7 @@ final class TurtleNameScanner {
 
     private void readIriReference() {
         input.expectToken('<');
+        collector.chargeWork(base.getExtraWork());
         byte[] bytes = input.getArray();
         int start = input.getPosition();
         int index = start;

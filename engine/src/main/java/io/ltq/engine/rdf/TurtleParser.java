@@ -28,8 +28,8 @@ final class TurtleParser {
     private final TermBuffer terms = new TermBuffer();
     private final PrefixTable prefixes = new PrefixTable();
     private final ObjectSkipper skipper = new ObjectSkipper(prefixes);
-    private final TurtleNameScanner names = new TurtleNameScanner(input, terms, prefixes);
-    private final TurtleLiteralScanner literals = new TurtleLiteralScanner(input, terms, names);
+    private final TurtleNameScanner names;
+    private final TurtleLiteralScanner literals;
     private final PrologueCache prologues = new PrologueCache();
     private final TripleCollector collector;
     private final PredicateCache predicates;
@@ -40,6 +40,8 @@ final class TurtleParser {
 
     TurtleParser(TripleCollector collector) {
         this.collector = collector;
+        names = new TurtleNameScanner(input, terms, prefixes, collector);
+        literals = new TurtleLiteralScanner(input, terms, names);
         predicates = new PredicateCache(input, collector);
     }
 

@@ -84,6 +84,15 @@ final class ContextProcessor {
                         () -> applyContext(active, scopedContext, term.scopedContextUrl, scope));
     }
 
+    /** Returns the definition of {@code term} under a context that may have replaced it. */
+    TermDefinition findRedefinition(ActiveContext context, TermDefinition term) {
+        if (term.name == null) {
+            return term;
+        }
+        collector.chargeWork(term.name.length);
+        return context.findTerm(term.name, 0, term.name.length);
+    }
+
     /** Charges memory that a compiled context retains, and the work of filling it. */
     void chargeBytes(long byteCount) {
         uncachedBytes += byteCount;
@@ -273,7 +282,9 @@ final class ContextProcessor {
             documentUrlUseCount++;
             context.isDocumentSpecific = true;
         }
-        return context.getBase(documentBase);
+        BaseIri base = context.getBase(documentBase);
+        collector.chargeWork(base == null ? 0 : base.getExtraWork());
+        return base;
     }
 
     /** Returns the URL of a context without its fragment. */
@@ -308,7 +319,8 @@ final class ContextProcessor {
         return value.isNull() ? null : value.textValue().getBytes(UTF_8);
     }
 
-    private static byte[] resolveReference(byte[] reference, BaseIri base) {
+    private byte[] resolveReference(byte[] reference, BaseIri base) {
+        collector.chargeWork(base.getExtraWork());
         TermBuffer buffer = new TermBuffer();
         base.resolveReference(reference, 0, reference.length, true, buffer);
         return buffer.removeFrom(0);

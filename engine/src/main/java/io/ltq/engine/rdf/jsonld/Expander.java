@@ -1,5 +1,7 @@
 package io.ltq.engine.rdf.jsonld;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static io.ltq.engine.rdf.jsonld.ItemSink.FREE_FLOATING;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
 import static io.ltq.engine.rdf.jsonld.ObjectKeywords.toMask;
@@ -60,7 +62,7 @@ final class Expander {
             expandObject(enterObject(context, property, token, isInMap), property, token, sink);
         } else if (!tape.isNull(token) && sink != FREE_FLOATING) {
             ActiveContext scoped = processor.applyScoped(context, property, Scope.PROPERTY, token);
-            TermDefinition definition = property.scopedContext == null ? property : findRedefinition(scoped, property);
+            TermDefinition definition = property.scopedContext == null ? property : processor.findRedefinition(scoped, property);
             passItem(terms.pushScalar(scoped, definition, token), token, sink);
         }
     }
@@ -115,13 +117,13 @@ final class Expander {
             expandValue(typeContext, keywords, sink);
         } else if (keywords.list != NO_TOKEN && sink != FREE_FLOATING) {
             requireOnly(keywords, LIST_KEYS, object, "@list allows only @index");
-            expandList(context, findRedefinition(context, property), keywords.list, sink);
+            expandList(context, processor.findRedefinition(context, property), keywords.list, sink);
         } else if (keywords.set != NO_TOKEN) {
             requireOnly(keywords, SET_KEYS, object, "@set allows only @index");
             if (isNestedList(property, keywords.set)) {
-                expandList(context, findRedefinition(context, property), keywords.set, sink);
+                expandList(context, processor.findRedefinition(context, property), keywords.set, sink);
             } else {
-                expandElement(context, findRedefinition(context, property), keywords.set, sink);
+                expandElement(context, processor.findRedefinition(context, property), keywords.set, sink);
             }
         } else if (!keywords.hasKeyword(Keyword.LANGUAGE) || !keywords.hasOnly(LANGUAGE_KEY)) {
             Term node = pushNode(context, keywords, sink);
@@ -132,17 +134,18 @@ final class Expander {
 
     /** Applies the scoped contexts of the object's types, in the lexicographic order of the types. */
     private ActiveContext applyTypeScopes(ActiveContext typeContext, int object) {
-        IntArrayList types = new IntArrayList();
+        Map<byte[], Integer> tokensByType = new TreeMap<>(Arrays::compareUnsigned);
         for (int key = object + 1, end = tape.skipToken(object); key < end; key = tape.skipMember(key)) {
             if (tape.findKey(typeContext, key).keyword == Keyword.TYPE) {
                 for (int type = tape.getFirstItem(key + 1); type < tape.skipMember(key); type++) {
-                    types.add(type);
+                    if (tape.findKey(typeContext, type).scopedContext != null) {
+                        tokensByType.put(tape.copyText(type), type);
+                    }
                 }
             }
         }
-        types.sort((left, right) -> Arrays.compareUnsigned(tape.copyText(left), tape.copyText(right)));
         ActiveContext context = typeContext;
-        for (int type : types) {
+        for (int type : tokensByType.values()) {
             context = processor.applyScoped(context, tape.findKey(typeContext, type), Scope.TYPE, type);
         }
         return context;
@@ -255,11 +258,6 @@ final class Expander {
         if (predicate != TermStack.NO_PROPERTY && !isIrrelevant) {
             containers.expandValue(context, term, value, new PropertySink(node, predicate, isReverse));
         }
-    }
-
-    /** Returns the definition of {@code property} under a context that may have replaced it. */
-    private static TermDefinition findRedefinition(ActiveContext context, TermDefinition property) {
-        return property.name == null ? property : context.findTerm(property.name, 0, property.name.length);
     }
 
     private void requireIncludedNode(Term item, int token) {

@@ -118,9 +118,9 @@ final class TermStack {
     int findPredicate(ActiveContext context, byte[] text, int textStart, int textEnd) {
         int start = bytes.getSize();
         context.appendIri(text, textStart, textEnd, true, null, bytes);
-        collector.chargeWork(WORK_PER_TERM + bytes.getSize() - start);
+        collector.chargeWork(WORK_PER_TERM + textEnd - textStart + bytes.getSize() - start);
         int predicate;
-        if (BaseIri.normalizeIri(bytes, start)) {
+        if (normalizeIri(start)) {
             predicate = collector.findPredicate(bytes.getArray(), start, bytes.getSize() - start);
         } else {
             int colon = ByteSearch.findEither(bytes.getArray(), start, bytes.getSize(), ':', ':');
@@ -156,7 +156,7 @@ final class TermStack {
         appendIri(context, token, relativity);
         if (bytes.getSize() - start >= 2 && bytes.getArray()[start] == '_' && bytes.getArray()[start + 1] == ':') {
             appendLabelledNode(bytes.removeFrom(start));
-        } else if (!BaseIri.normalizeIri(bytes, start)) {
+        } else if (!normalizeIri(start)) {
             discardBytes(start);
         }
         return finishTerm(kind, start);
@@ -206,18 +206,28 @@ final class TermStack {
     }
 
     private void appendIri(ActiveContext context, int token, Relativity relativity) {
+        BaseIri base = relativity == Relativity.VOCABULARY ? null : context.getBase(documentBase);
+        collector.chargeWork(tape.getEnd(token) - tape.getStart(token) + (base == null ? 0L : base.getExtraWork()));
         context.appendIri(
                 tape.getArray(token),
                 tape.getStart(token),
                 tape.getEnd(token),
                 relativity != Relativity.BASE,
-                relativity == Relativity.VOCABULARY ? null : context.getBase(documentBase),
+                base,
                 bytes);
         // A long prefix or base is copied once for each enclosing node.
         if (bytes.getArray().length > reservedCapacity) {
             collector.reserveMemory(bytes.getArray().length - reservedCapacity);
             reservedCapacity = bytes.getArray().length;
         }
+    }
+
+    /** Charges what dot segments remove, because only the rest is charged as a term. */
+    private boolean normalizeIri(int start) {
+        int initialSize = bytes.getSize();
+        boolean isValid = BaseIri.normalizeIri(bytes, start);
+        collector.chargeWork(initialSize - bytes.getSize());
+        return isValid;
     }
 
     private void discardBytes(int start) {
@@ -269,7 +279,7 @@ final class TermStack {
         bytes.appendByte(TermEncoding.DATATYPE);
         int start = bytes.getSize();
         bytes.appendBytes(datatype);
-        return BaseIri.normalizeIri(bytes, start);
+        return normalizeIri(start);
     }
 
     private boolean appendLanguage(byte[] tag) {
