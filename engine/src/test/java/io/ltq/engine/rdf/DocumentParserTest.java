@@ -254,7 +254,12 @@ class DocumentParserTest {
                         ParsedGraph.parseText("application/ld+json", "[".repeat(100_000)),
                         ParsedGraph.parseText("application/rdf+xml", "<a xmlns='urn:'>" + "<b>".repeat(100_000)),
                         ParsedGraph.parseText("application/rdf+xml", expandingXml),
-                        ParsedGraph.parseText("text/turtle", expanding.replace("PREFIX : <urn:", "BASE <urn:/").replace("> :a :b", "/> <a> <b>").replace(":c", "<../c>")),
+                        ParsedGraph.parseText(
+                                "text/turtle",
+                                expanding
+                                        .replace("PREFIX : <urn:", "BASE <urn:/")
+                                        .replace("> :a :b", "/> <a> <b>")
+                                        .replace(":c", "<../c>")),
                         ParsedGraph.parseText("text/turtle", expanding)))
                 .extracting(ParsedGraph::result)
                 .hasOnlyElementsOfType(ParseResult.TooLarge.class);

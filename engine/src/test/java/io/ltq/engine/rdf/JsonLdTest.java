@@ -182,9 +182,12 @@ class JsonLdTest {
                 .mapToObj(index -> "'t%d': 'urn:t'".formatted(index))
                 .collect(Collectors.joining(",", "{'@context': {", "}}"));
         String longName = "x".repeat(40_000);
-        String longBase = "{'@context': {'@base': 'urn:/" + longName + "/'}, '@type': [" + "'../a',".repeat(10_000) + "'b']}";
-        String longTerm = "{'@context': {'%s': 'urn:p'}, '%s': [%s1]}".formatted(longName, longName, "{'@set': []},".repeat(10_000));
-        for (String json : List.of(longBase, longTerm, longPrefix, termChain, repeatedContext, "[" + "{},".repeat(7_000_000) + "{}]")) {
+        String longBase =
+                "{'@context': {'@base': 'urn:/" + longName + "/'}, '@type': [" + "'../a',".repeat(10_000) + "'b']}";
+        String longTerm = "{'@context': {'%s': 'urn:p'}, '%s': [%s1]}"
+                .formatted(longName, longName, "{'@set': []},".repeat(10_000));
+        for (String json : List.of(
+                longBase, longTerm, longPrefix, termChain, repeatedContext, "[" + "{},".repeat(7_000_000) + "{}]")) {
             assertThat(parseWithContext(json, largeContext).result()).isInstanceOf(ParseResult.TooLarge.class);
         }
     }

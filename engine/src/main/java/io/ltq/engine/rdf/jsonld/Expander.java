@@ -1,7 +1,5 @@
 package io.ltq.engine.rdf.jsonld;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static io.ltq.engine.rdf.jsonld.ItemSink.FREE_FLOATING;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
 import static io.ltq.engine.rdf.jsonld.ObjectKeywords.toMask;
@@ -14,8 +12,9 @@ import io.ltq.engine.rdf.jsonld.ContextProcessor.Scope;
 import io.ltq.engine.rdf.jsonld.TermStack.ItemKind;
 import io.ltq.engine.rdf.jsonld.TermStack.Relativity;
 import io.ltq.engine.rdf.jsonld.TermStack.Term;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The Expansion algorithm for one document, fused with the conversion to RDF: where that algorithm would add an item to
@@ -62,7 +61,8 @@ final class Expander {
             expandObject(enterObject(context, property, token, isInMap), property, token, sink);
         } else if (!tape.isNull(token) && sink != FREE_FLOATING) {
             ActiveContext scoped = processor.applyScoped(context, property, Scope.PROPERTY, token);
-            TermDefinition definition = property.scopedContext == null ? property : processor.findRedefinition(scoped, property);
+            TermDefinition definition =
+                    property.scopedContext == null ? property : processor.findRedefinition(scoped, property);
             passItem(terms.pushScalar(scoped, definition, token), token, sink);
         }
     }

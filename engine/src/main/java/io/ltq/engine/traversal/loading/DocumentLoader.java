@@ -190,7 +190,7 @@ public final class DocumentLoader {
         }
         for (int index = 0; index < count; index++) {
             if (results.peekResult(index) instanceof FetchResult.Fetched fetched) {
-                prefetcher.consumeValue(fetched.body().length + fetched.sha256().length);
+                prefetcher.consumeValue(fetched.body().length + fetched.sha256()[fetched.sha256().length - 1]);
             }
         }
         for (int index = 0; index < count; index++) {
