@@ -124,6 +124,15 @@ class BystanderTest extends LoopbackFixture {
     }
 
     @Test
+    void repeatsRequestsThatExceededStreamLimitBeforeSettingsArrived() throws Exception {
+        String origin = startTrustedTlsServer(Protocol.HTTP_2, Call::sendTurtle);
+        servers.get(0).settings.maxConcurrentStreams(2);
+
+        assertThat(fetchDocuments(createUrls(60, index -> origin + "/" + index + "/doc"), null))
+                .hasOnlyElementsOfType(Fetched.class);
+    }
+
+    @Test
     void spendsNoRetryOnRefusedStreams() {
         AtomicInteger callCount = new AtomicInteger();
         TestServer server = startServer(Protocol.HTTP_2, call -> {

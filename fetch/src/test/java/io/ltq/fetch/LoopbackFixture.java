@@ -41,7 +41,7 @@ abstract class LoopbackFixture {
     static final int GENEROUS_TIMEOUT_MS = 30_000;
 
     private final EventLoopGroup group = Transports.createEventLoopGroup(2, "test-fetch");
-    private final List<TestServer> servers = new ArrayList<>();
+    final List<TestServer> servers = new ArrayList<>();
     private PodFetcher fetcher;
 
     final List<String> resolvedHosts = new CopyOnWriteArrayList<>();

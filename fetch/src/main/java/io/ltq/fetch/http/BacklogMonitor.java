@@ -1,7 +1,8 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.HashSet;
@@ -13,14 +14,9 @@ import java.util.Set;
  * An exchange that gets a connection between two reviews costs nothing here. Confined to its event loop.
  */
 final class BacklogMonitor {
-    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     /** A visit costs several cache misses per exchange, so it is rarer while no timeout can be due. */
-    private static final long EXCHANGE_REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
-    /** A burst does not keep a queue non-empty for this long. */
-    private static final long SUSTAINED_BACKLOG_NANOS = SECONDS.toNanos(1);
+    private static final long EXCHANGE_REVIEW_INTERVAL_NANOS = 4 * REVIEW_NANOS;
 
-    /** A pool that has not caught up after this long is limited by its server, for example by slow TLS handshakes. */
-    private static final long MAX_GROWTH_NANOS = SECONDS.toNanos(3);
     /** Extended deadlines let a backlog grow. One that admission ignores must not take the memory that other origins need. */
     private static final int MAX_UNREGULATED_WAITING_COUNT = 10_000;
 
@@ -49,11 +45,12 @@ final class BacklogMonitor {
     }
 
     void reviewPoolsIfDue(long nowNanos) {
-        if (nowNanos - lastReviewNanos < REVIEW_INTERVAL_NANOS) {
+        if (nowNanos - lastReviewNanos < REVIEW_NANOS) {
             return;
         }
         lastReviewNanos = nowNanos;
-        monitoredPools.removeIf(pool -> pool.getWaitingCount() == 0 && !pool.acceptQueue.hadRecentBacklog(nowNanos));
+        monitoredPools.removeIf(
+                pool -> pool.getWaitingCount() == 0 && !pool.evidence.acceptQueue.hadRecentBacklog(nowNanos));
         client.resources.reportBacklog(client, measureBacklog(nowNanos));
         int waitingCount =
                 monitoredPools.stream().mapToInt(OriginPool::getWaitingCount).sum();
@@ -87,18 +84,17 @@ final class BacklogMonitor {
 
     /** Returns false for an origin that holds connections or attempts and does not respond: that wait is its own fault. */
     private static boolean isLimitedByPool(OriginPool pool, long nowNanos) {
-        return pool.isResponding(nowNanos) || pool.getEstablishedCount() + pool.opener.getAttemptCount() == 0;
+        return pool.evidence.isResponding(nowNanos) || pool.getEstablishedCount() + pool.opener.getAttemptCount() == 0;
     }
 
-    /** A pool that is merely still growing has none. */
+    /** A pool that is still growing has none; one that has not caught up after a silence is limited by its server. */
     private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
         long durationNanos = pool.getWaitingCount() == 0 ? 0 : nowNanos - pool.backlogStartNanos;
         // Without keep-alive, even the queue for a healthy server is never empty, but each wait is short.
-        boolean isLimitedByServer =
-                durationNanos >= MAX_GROWTH_NANOS && pool.longestWaitNanos >= SUSTAINED_BACKLOG_NANOS;
-        return pool.acceptQueue.hadBacklogWithin(SUSTAINED_BACKLOG_NANOS, nowNanos)
+        boolean isLimitedByServer = durationNanos >= SILENCE_NANOS && pool.longestWaitNanos >= LATE_NANOS;
+        return pool.evidence.acceptQueue.hadBacklogWithin(LATE_NANOS, nowNanos)
                 || isLimitedByServer
-                || (durationNanos >= SUSTAINED_BACKLOG_NANOS && client.isNearLimit());
+                || (durationNanos >= LATE_NANOS && client.isNearLimit());
     }
 
     private PoolBacklog measureBacklog(long nowNanos) {
@@ -107,7 +103,7 @@ final class BacklogMonitor {
         int respondingBusyCount = 0;
         for (OriginPool pool : namedPools) {
             origins.add(pool.rules.origin());
-            if (pool.isResponding(nowNanos)) {
+            if (pool.evidence.isResponding(nowNanos)) {
                 respondingBusyCount += pool.getBusyCount();
                 if (hasSustainedBacklog(pool, nowNanos)) {
                     backloggedOrigins.add(pool.rules.origin());

@@ -30,8 +30,8 @@ abstract class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** Linux counts it from the first retransmission, and then drops the connection even while this process is paused. */
-    private static final int TCP_USER_TIMEOUT_MS = (int) NANOSECONDS.toMillis(
-            SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpLiveness.MIN_RETRANSMISSION_TIMEOUT_NANOS);
+    private static final int TCP_USER_TIMEOUT_MS = (int)
+            NANOSECONDS.toMillis(SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpState.MIN_RETRANSMISSION_TIMEOUT_NANOS);
 
     final PodHttpClient client;
     final OriginPool pool;
@@ -78,27 +78,7 @@ abstract class Connection {
     /** Returns whether a request that is not known to have arrived has lost its authority. */
     abstract boolean hasUnauthorizedRequest();
 
-    /** Confirms the arrival of {@code transfer} from evidence that must be polled, if there is any. */
-    void updateConfirmation(Transfer transfer) {}
-
-    /** Returns until when the current request may have waited for the server to accept this connection. */
-    long getQueuedUntilNanos() {
-        return 0;
-    }
-
-    /** Returns whether confirmations come from the server's process, rather than from its kernel. */
-    abstract boolean isConfirmedByProcess();
-
-    /** Returns whether other connections show that the server has read what this one delivered before {@code timeNanos}. */
-    boolean hasServerReadUntil(long timeNanos) {
-        return false;
-    }
-
-    /** Returns whether a round trip that began at {@code sinceNanos} or later has completed; if not, begins one. */
-    abstract boolean verifyRoundTrip(long sinceNanos);
-
-    /** Returns for how long the server has sent nothing although an acknowledgement is due. */
-    abstract long getSilenceNanos();
+    abstract ConnectionEvidence getEvidence();
 
     /** Fails the open transfers of this closed connection. */
     abstract void failTransfers(Failure failure);

@@ -1,9 +1,13 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.RETENTION_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.http.congestion.ConnectPacer;
 import io.netty.channel.Channel;
@@ -25,18 +29,13 @@ final class ConnectionOpener {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionOpener.class);
 
     private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-    /** An attempt that begins this soon after the previous one ended continues its silence. */
-    private static final long MAX_REPLACEMENT_GAP_NANOS = MILLISECONDS.toNanos(200);
-    /** For how long congestion excuses an attempt without progress. */
-    private static final long CONGESTION_GRACE_NANOS = SECONDS.toNanos(15);
 
     /** After a longer stall of this process, the resolver or the server may have given up on the attempt. */
-    private static final long MAX_HARMLESS_STALL_NANOS = MILLISECONDS.toNanos(750);
-
-    private static final long MAX_RETENTION_NANOS = SECONDS.toNanos(120);
+    private static final long MAX_HARMLESS_STALL_NANOS = LATE_NANOS - TRANSIT_NANOS;
 
     private final OriginPool pool;
     private final PodHttpClient client;
+    private final OriginEvidence evidence;
     private final ConnectPacer pacer = new ConnectPacer();
 
     /** Excludes {@link #retainedAttempt}. */
@@ -44,17 +43,16 @@ final class ConnectionOpener {
     /** The one replaced attempt that stays open, so that a server that needs longer than the replacement delay is reached. */
     private @Nullable Attempt retainedAttempt;
 
-    private long silentSinceNanos;
     /** The most steps that an attempt has completed since the last success. Repeating them is no progress. */
     private int maxStepCount;
 
-    private long lastFailureNanos = -MAX_REPLACEMENT_GAP_NANOS;
+    private long lastFailureNanos = -TRANSIT_NANOS;
     private long lastEstablishedNanos = -1;
-    private long congestedUntilNanos;
 
     ConnectionOpener(OriginPool pool, PodHttpClient client) {
         this.pool = pool;
         this.client = client;
+        evidence = pool.evidence;
     }
 
     int getAttemptCount() {
@@ -63,7 +61,7 @@ final class ConnectionOpener {
 
     /** Starts attempts until {@code neededCount} are active, as far as pacing allows. Returns false if it must be retried. */
     boolean openConnections(int neededCount) {
-        int acceptLimit = pool.acceptQueue.getAttemptLimit(client.clock.getNanos());
+        int acceptLimit = evidence.acceptQueue.getAttemptLimit(client.clock.getNanos());
         int limit =
                 Math.min(acceptLimit, pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount));
         for (int count = Math.min(neededCount, limit) - activeCount; count > 0 && pool.getWaitingCount() > 0; count--) {
@@ -73,7 +71,8 @@ final class ConnectionOpener {
                 return false;
             }
             long nowNanos = client.clock.updateTime();
-            if (getAttemptCount() == 0 && nowNanos - lastFailureNanos >= MAX_REPLACEMENT_GAP_NANOS) {
+            // An attempt that begins soon after the previous one ended continues its silence.
+            if (getAttemptCount() == 0 && nowNanos - lastFailureNanos >= TRANSIT_NANOS) {
                 recordProgress(0, nowNanos);
             }
             addActiveCount(1);
@@ -87,24 +86,15 @@ final class ConnectionOpener {
         if (getAttemptCount() == 0) {
             return 0;
         }
-        if (isPathCongested(nowNanos) || client.congestion.isCongested(nowNanos)) {
-            silentSinceNanos = nowNanos;
+        if (evidence.isSilenceExcused(nowNanos)) {
+            evidence.expectReaction(nowNanos);
         }
-        long sinceNanos = Math.max(silentSinceNanos, pool.roundTrips.getLastReceiptNanos());
-        return Math.max(0, nowNanos - sinceNanos - Transfer.TOLERATED_TRANSIT_NANOS);
-    }
-
-    void recordPathCongestion(long nowNanos) {
-        congestedUntilNanos = nowNanos + CONGESTION_GRACE_NANOS;
-    }
-
-    boolean isPathCongested(long nowNanos) {
-        return nowNanos < congestedUntilNanos;
+        return Math.max(0, evidence.getSilenceNanos(evidence, nowNanos) - TRANSIT_NANOS);
     }
 
     private void recordProgress(int stepCount, long nowNanos) {
         maxStepCount = stepCount;
-        silentSinceNanos = nowNanos;
+        evidence.expectReaction(nowNanos);
     }
 
     private void addActiveCount(int difference) {
@@ -160,9 +150,9 @@ final class ConnectionOpener {
                 return pacer.getReplacementDelayNanos();
             }
             // A busy server would have to accept the abandoned connection first, and then its replacement.
-            boolean busy =
-                    isPathCongested(nowNanos) || (lastEstablishedNanos > startNanos && pool.isResponding(nowNanos));
-            return busy ? CONGESTION_GRACE_NANOS : ConnectPacer.MAX_REPLACEMENT_DELAY_NANOS;
+            boolean busy = evidence.isPathCongested(nowNanos)
+                    || (lastEstablishedNanos > startNanos && evidence.isResponding(nowNanos));
+            return busy ? GRACE_NANOS : SILENCE_NANOS;
         }
 
         private void scheduleCheck(long delayNanos) {
@@ -173,7 +163,7 @@ final class ConnectionOpener {
             long nowNanos = client.clock.updateTime();
             long remainingNanos = stepStartNanos + getReplacementDelayNanos(nowNanos) - nowNanos;
             if (remainingNanos > 0 && !client.isClosed()) {
-                scheduleCheck(Math.min(remainingNanos, ConnectPacer.MAX_REPLACEMENT_DELAY_NANOS));
+                scheduleCheck(Math.min(remainingNanos, SILENCE_NANOS));
                 return;
             }
             boolean acceptedOthers = lastEstablishedNanos >= startNanos;
@@ -181,8 +171,8 @@ final class ConnectionOpener {
                 pacer.recordConnectTime(nowNanos - startNanos);
             }
             boolean needed = pool.getWaitingCount() > 0 && !acceptedOthers && !client.isClosed();
-            if (needed && nowNanos - startNanos < MAX_RETENTION_NANOS && tryRetainAttempt()) {
-                scheduleCheck(MAX_REPLACEMENT_GAP_NANOS);
+            if (needed && nowNanos - startNanos < RETENTION_NANOS && tryRetainAttempt()) {
+                scheduleCheck(TRANSIT_NANOS);
             } else {
                 pendingStep.completeExceptionally(new TimeoutException());
             }
@@ -210,7 +200,7 @@ final class ConnectionOpener {
             long nowNanos = client.clock.updateTime();
             if (error == null) {
                 pacer.recordConnectTime(nowNanos - startNanos);
-                pool.roundTrips.recordRoundTrip(startNanos, nowNanos);
+                evidence.recordRoundTrip(startNanos, nowNanos);
                 lastEstablishedNanos = nowNanos;
                 recordProgress(0, nowNanos);
                 pool.addConnection(connection);

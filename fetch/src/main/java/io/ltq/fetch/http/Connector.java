@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.fetch.Transports;
@@ -28,8 +29,6 @@ import java.util.concurrent.TimeoutException;
  * checked, so a second DNS answer cannot redirect it. Confined to its event loop.
  */
 public final class Connector implements AutoCloseable {
-    /** After this long, the next address of a host is tried, if there is one. */
-    private static final int ADDRESS_TIMEOUT_MS = 1500;
 
     /** The policy or the address guard forbids the origin. */
     static final class BlockedAddressException extends IOException {
@@ -124,7 +123,8 @@ public final class Connector implements AutoCloseable {
                 return;
             }
             boolean hasAlternative = addresses.size() > 1;
-            int timeoutMs = hasAlternative ? ADDRESS_TIMEOUT_MS : 0;
+            // The next address is tried in time to connect before the attempt is replaced.
+            int timeoutMs = hasAlternative ? (int) NANOSECONDS.toMillis(SILENCE_NANOS / 2) : 0;
             ChannelFuture connect = bootstrap
                     .clone()
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.FetchCounter;
-import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,19 +23,13 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     private final byte[] commonHead;
     private final Http1Parser parser;
-    private final long establishedNanos;
+    private final Http1Evidence evidence;
     private @Nullable Transfer transfer;
-    private long probeSentNanos;
-    private boolean probing;
-    private boolean reused;
-
-    /** Null if the server was known to have accepted this connection when the current request was sent. */
-    private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
 
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
         commonHead = pool.http1CommonHead;
-        establishedNanos = client.clock.updateTime();
+        evidence = new Http1Evidence(this, client.clock.updateTime());
         parser = new Http1Parser(client.parserBuffers, this);
         startReading();
         readiness.complete(this);
@@ -60,8 +53,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
             if (decision == Exchange.WriteDecision.WRITE) {
                 transfer = candidate;
                 parser.expectResponse();
-                boolean accepted = pool.origin.secure() || establishedNanos <= pool.newestAnsweredConnectionNanos;
-                acceptQueueEntry = accepted ? null : pool.acceptQueue.recordFirstRequest(candidate.sentNanos);
+                evidence.recordRequest(candidate.sentNanos);
                 pool.updateConnection(this, false, false);
                 delayAcknowledgements();
                 writeRequests(encodeRequest(exchange), List.of(exchange));
@@ -101,7 +93,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     @Override
     public void onHead(ResponseHead head) {
-        if (reused && head.getStatus() == REQUEST_TIMEOUT_STATUS) {
+        if (evidence.isReused() && head.getStatus() == REQUEST_TIMEOUT_STATUS) {
             closeConnection(new Failure(Failure.Kind.STALE_CONNECTION, "The server answered 408"));
         } else if (transfer != null) {
             receiveHead(transfer, head);
@@ -122,7 +114,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
             return;
         }
         transfer = null;
-        reused = true;
+        evidence.recordEnd();
         if (reusable && channel.isActive() && !isWriteBlocked()) {
             if (ended.hasLargeBody()) {
                 channel.config().setAutoRead(true);
@@ -136,7 +128,9 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     @Override
     void cancelTransfer(Transfer cancelled) {
-        updateConfirmation(cancelled);
+        if (!cancelled.isConfirmed()) {
+            evidence.seekConfirmation(cancelled, client.clock.getNanos());
+        }
         transfer = null;
         closeConnection(Failure.CLOSED_BY_CLIENT);
     }
@@ -146,59 +140,9 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
         channel.config().setAutoRead(true);
     }
 
-    /** Without epoll there is no evidence, and the timeout runs from the write. */
     @Override
-    void updateConfirmation(Transfer current) {
-        if (current.isConfirmed() || isWriteBlocked()) {
-            return;
-        }
-        if (!(channel instanceof EpollSocketChannel socket)) {
-            current.confirmArrival(current.sentNanos);
-            return;
-        }
-        long ageNanos = TcpLiveness.getAcknowledgementAgeNanos(socket);
-        if (ageNanos != TcpLiveness.UNACKNOWLEDGED) {
-            current.confirmArrival(client.clock.getNanos() - ageNanos);
-        }
-    }
-
-    @Override
-    long getQueuedUntilNanos() {
-        return acceptQueueEntry == null
-                ? 0
-                : pool.acceptQueue.getQueuedUntilNanos(acceptQueueEntry, client.clock.getNanos());
-    }
-
-    @Override
-    boolean isConfirmedByProcess() {
-        return false;
-    }
-
-    /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */
-    @Override
-    boolean hasServerReadUntil(long timeNanos) {
-        return pool.acceptQueue.getLatestAnsweredSentNanos() >= timeNanos
-                && (reused || pool.origin.secure() || pool.newestAnsweredConnectionNanos >= timeNanos);
-    }
-
-    @Override
-    boolean verifyRoundTrip(long sinceNanos) {
-        if (!(channel instanceof EpollSocketChannel socket)) {
-            return true;
-        }
-        // After slow round trips the server's TCP repeats a lost response late, which neither kind of evidence shows.
-        if (client.clock.getNanos() < sinceNanos + TcpLiveness.getMaxRoundTripNanos(socket)) {
-            return false;
-        }
-        boolean verified =
-                pool.roundTrips.hasRoundTripSince(sinceNanos) || TcpLiveness.hasRecentAcknowledgement(socket);
-        setProbing(!verified);
-        return verified;
-    }
-
-    @Override
-    long getSilenceNanos() {
-        return probing ? client.clock.getNanos() - Math.max(probeSentNanos, pool.roundTrips.getLastReceiptNanos()) : 0;
+    ConnectionEvidence getEvidence() {
+        return evidence;
     }
 
     @Override
@@ -211,8 +155,8 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
         Transfer failed = transfer;
         transfer = null;
         if (failed != null && isClosedByPeer()) {
-            recordAccept();
-            failed.failByPeerClose(failure, reused);
+            evidence.recordAccept(client.clock.getNanos());
+            failed.failByPeerClose(failure, evidence.isReused());
         } else if (failed != null) {
             failed.failTransfer(failure);
         }
@@ -223,39 +167,20 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
      * mode whenever a connection is idle for 40 ms after a response.
      */
     private void delayAcknowledgements() {
-        boolean stillDelaying = reused && client.clock.getNanos() - idleSinceNanos < MIN_DELAYED_ACK_NANOS;
+        boolean stillDelaying = evidence.isReused() && client.clock.getNanos() - idleSinceNanos < MIN_DELAYED_ACK_NANOS;
         if (!stillDelaying && channel instanceof EpollSocketChannel socket && socket.isActive()) {
             socket.config().setTcpQuickAck(false);
         }
     }
 
-    private void setProbing(boolean enabled) {
-        if (probing != enabled && channel instanceof EpollSocketChannel socket) {
-            probing = enabled;
-            probeSentNanos = client.clock.getNanos();
-            TcpLiveness.setProbing(socket, enabled);
-        }
-    }
-
     private void receiveHead(Transfer current, ResponseHead head) {
         long nowNanos = client.clock.updateTime();
-        pool.roundTrips.recordRoundTrip(current.sentNanos, nowNanos);
-        pool.newestAnsweredConnectionNanos = Math.max(pool.newestAnsweredConnectionNanos, establishedNanos);
-        recordAccept();
-        pool.acceptQueue.recordResponse(current.sentNanos);
-        if (pool.acceptQueue.hadRecentBacklog(nowNanos)) {
+        evidence.recordAnswer(current, nowNanos);
+        if (pool.evidence.acceptQueue.hadRecentBacklog(nowNanos)) {
             pool.releaseIdleConnections(nowNanos);
             client.backlogMonitor.monitorPool(pool);
         }
-        setProbing(false);
-        current.confirmArrival(nowNanos);
         current.receiveHead(head);
-    }
-
-    private void recordAccept() {
-        if (acceptQueueEntry != null) {
-            pool.acceptQueue.recordAccept(acceptQueueEntry, client.clock.getNanos());
-        }
     }
 
     private ByteBuf encodeRequest(Exchange exchange) {

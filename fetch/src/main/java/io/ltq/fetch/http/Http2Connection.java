@@ -1,9 +1,11 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.FetchCounter;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -38,10 +40,10 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
      */
     private static final long MAX_UNAUTHORIZED_TRANSIT_NANOS = MILLISECONDS.toNanos(900);
     /** A connection that is silent for this long when a stream is cancelled takes no more requests. */
-    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(2500);
+    private static final long MAX_SILENCE_NANOS = SILENCE_NANOS - SendAuthority.FORWARDING_BOUND_NANOS;
 
     private final StreamTable streams = new StreamTable();
-    private final Http2Liveness liveness = new Http2Liveness();
+    private final Http2Evidence evidence = new Http2Evidence(this, this::writePing);
     private final Http2Failures failures;
     private final Http2Parser parser;
     private final HpackEncoder encoder;
@@ -50,7 +52,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
     private final List<Exchange> answered = new ArrayList<>();
     private final Prefetcher prefetcher = new Prefetcher();
-    private long maxStreamCount = Integer.MAX_VALUE;
+    private long maxStreamCount;
+    private boolean hasStreamLimit;
     private int consumedWindowBytes;
     private boolean draining;
     /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
@@ -63,10 +66,19 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         super(pool, channel);
         direct = client.resources.isDirectOrigin(pool.rules.origin());
         encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
+        maxStreamCount = Math.min(Http2CodecUtil.SMALLEST_MAX_CONCURRENT_STREAMS, pool.limits.getMaxStreamCount());
         failures = new Http2Failures(pool);
         parser = new Http2Parser(client.parserBuffers, this);
         startReading();
-        channel.writeAndFlush(Http2Frames.writePreface(channel.alloc().ioBuffer()));
+        writeControlFrame(Http2Frames.writePreface(channel.alloc().ioBuffer()));
+        if (pool.origin.secure()) {
+            // The handshake has shown that the server's process reads, so requests need not wait a round trip for
+            // SETTINGS.
+            client.flushLater(channel);
+            readiness.complete(this);
+        } else {
+            channel.flush();
+        }
     }
 
     /**
@@ -84,7 +96,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                 requests.release();
                 break;
             }
-            if (queue.isEmpty() && needsPromptPing() && liveness.tryBeginPing(client.clock.getNanos())) {
+            if (queue.isEmpty() && needsPromptPing() && evidence.tryBeginPing(client.clock.getNanos())) {
                 Http2Frames.writePing(requests);
             }
             if (!corked) {
@@ -105,7 +117,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     void cancelTransfer(Transfer transfer) {
         streams.removeTransfer(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
-        draining |= !transfer.isConfirmed() || getSilenceNanos() >= MAX_SILENCE_NANOS;
+        draining |=
+                !transfer.isConfirmed() || evidence.measureSilenceNanos(client.clock.getNanos()) >= MAX_SILENCE_NANOS;
         writeControlFrame(
                 Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);
@@ -114,62 +127,43 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
 
     @Override
     void extendWindow(Transfer transfer, int increment) {
-        writeControlFrame(Http2Frames.writeWindowUpdate(
+        sendControlFrame(Http2Frames.writeWindowUpdate(
                 transfer.streamId, increment, channel.alloc().ioBuffer(16)));
-        client.flushLater(channel);
     }
 
     @Override
     boolean hasUnauthorizedRequest() {
-        return liveness.hasUnauthorizedRequest(client.clock.getNanos());
+        return evidence.hasUnauthorizedRequest(client.clock.getNanos());
     }
 
     @Override
-    boolean isConfirmedByProcess() {
-        return true;
-    }
-
-    @Override
-    boolean verifyRoundTrip(long sinceNanos) {
-        boolean verified = liveness.roundTrips.hasRoundTripSince(sinceNanos);
-        if (!verified) {
-            sendPing();
-        }
-        return verified;
-    }
-
-    /** Excludes two round trips: a PING may wait one for the congestion window. */
-    @Override
-    long getSilenceNanos() {
-        long silenceNanos = liveness.getSilenceNanos(client.clock.getNanos());
-        return silenceNanos > Transfer.TOLERATED_TRANSIT_NANOS && channel instanceof EpollSocketChannel socket
-                ? silenceNanos - 2 * TcpLiveness.getMaxRoundTripNanos(socket)
-                : silenceNanos;
+    ConnectionEvidence getEvidence() {
+        return evidence;
     }
 
     /** Probes or resets the connection if a confirmation is overdue. Returns whether any request is unconfirmed. */
     boolean checkUnconfirmedRequests() {
         long nowNanos = client.clock.getNanos();
-        if (liveness.hasUnauthorizedRequest(nowNanos - MAX_UNAUTHORIZED_TRANSIT_NANOS)) {
+        if (evidence.hasUnauthorizedRequest(nowNanos - MAX_UNAUTHORIZED_TRANSIT_NANOS)) {
             closeConnection(Failure.AUTHORITY_LOST);
-        } else if (liveness.hasUnconfirmedRequest(nowNanos - Transfer.TOLERATED_TRANSIT_NANOS)) {
-            sendPing();
+        } else {
+            evidence.probeIfOverdue(nowNanos);
         }
         resumeIfWindowLimited();
-        return liveness.hasUnconfirmedRequest(nowNanos);
+        return evidence.hasUnconfirmedRequest(nowNanos);
     }
 
     @Override
     void failTransfers(Failure failure) {
         streams.removeTransfersAfter(0).forEach(transfer -> failures.failByClose(transfer, failure));
-        liveness.boundArrivals();
+        evidence.boundArrivals();
     }
 
     @Override
     void parseInput(ByteBuf input) {
         long nowNanos = client.clock.updateTime();
-        liveness.roundTrips.recordReceipt(nowNanos);
-        pool.roundTrips.recordReceipt(nowNanos);
+        evidence.recordReceipt(nowNanos);
+        pool.evidence.recordReceipt(nowNanos);
         resumeIfWindowLimited();
         try {
             parser.parseInput(input);
@@ -202,7 +196,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         if (transfer == null) {
             return;
         }
-        liveness.recordAnswer(transfer, client.clock.getNanos());
+        evidence.recordAnswer(transfer, client.clock.getNanos());
         if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
             if (direct) {
                 transfer.boundArrivalByConfirmation();
@@ -244,9 +238,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     public void onReset(int streamId, long errorCode) {
         Transfer transfer = streams.removeTransfer(streamId);
         if (transfer != null) {
-            liveness.recordAnswer(transfer, client.clock.getNanos());
-            // A node:http2 session never regains the memory of cancelled responses, and then rejects every stream this
-            // way.
+            evidence.recordAnswer(transfer, client.clock.getNanos());
+            // node:http2 never regains the memory of cancelled responses, and then rejects each stream this way.
             draining |= errorCode == Http2Error.ENHANCE_YOUR_CALM.code();
             failures.failByReset(transfer, errorCode);
             reportState();
@@ -256,9 +249,10 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     @Override
     public void onPing(long data, boolean isAcknowledgement) {
         if (isAcknowledgement) {
-            liveness.recordPingAck(client.clock.getNanos());
-            if (needsPromptPing() && liveness.hasUnconfirmedRequest(client.clock.getNanos())) {
-                sendPing();
+            long nowNanos = client.clock.getNanos();
+            evidence.recordPingAck(nowNanos);
+            if (needsPromptPing() && evidence.hasUnconfirmedRequest(nowNanos) && evidence.tryBeginPing(nowNanos)) {
+                writePing();
             }
         } else {
             sendControlFrame(Http2Frames.writePingAck(data, channel.alloc().ioBuffer()));
@@ -283,7 +277,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
             case Http2CodecUtil.SETTINGS_MAX_HEADER_LIST_SIZE -> pool.limits.recordAnnouncedSize(value);
             case Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS -> {
                 maxStreamCount = Math.max(1, value);
-                pool.limits.setMaxStreamCount(maxStreamCount);
+                hasStreamLimit = true;
             }
             default -> {}
         }
@@ -291,6 +285,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
 
     @Override
     public void onSettingsEnd() {
+        maxStreamCount = hasStreamLimit ? maxStreamCount : Integer.MAX_VALUE;
+        pool.limits.setMaxStreamCount(maxStreamCount);
         sendControlFrame(Http2Frames.writeSettingsAck(channel.alloc().ioBuffer()));
         readiness.complete(this);
         reportState();
@@ -310,8 +306,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
      * that a successor holds back covers. See journal/pod-permits.md.
      */
     private long getSendableBytes() {
-        return !liveness.isConfirmingPromptly(client.clock.getNanos()) && channel instanceof EpollSocketChannel socket
-                ? TcpLiveness.getSendableBytes(socket)
+        return !evidence.isConfirmingPromptly(client.clock.getNanos()) && channel instanceof EpollSocketChannel socket
+                ? TcpState.getSendableBytes(socket)
                 : Long.MAX_VALUE;
     }
 
@@ -338,7 +334,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                 case WRITE -> {
                     Http2Frames.writeRequest(transfer.streamId, exchange, encoder, output);
                     streams.addTransfer(transfer);
-                    liveness.addTransfer(transfer);
+                    evidence.recordRequest(transfer);
                     written.add(exchange);
                 }
                 case DEFER -> deferred.add(exchange);
@@ -356,12 +352,10 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         return direct && streams.size() < SELF_CONFIRMING_STREAM_COUNT;
     }
 
-    private void sendPing() {
-        if (liveness.tryBeginPing(client.clock.getNanos())) {
-            // Not flushed here: a write error would end the transfers while the caller examines one.
-            writeControlFrame(Http2Frames.writePing(channel.alloc().ioBuffer()));
-            client.flushLater(channel);
-        }
+    /** Does not flush: a write error would end the transfers while the caller examines one. */
+    private void writePing() {
+        writeControlFrame(Http2Frames.writePing(channel.alloc().ioBuffer()));
+        client.flushLater(channel);
     }
 
     /** An unobserved write error would look like a close by the server, after which no request can arrive. */

@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Makes the rare calls to a token issuer, each on its own connection and through the address guard. Thread-safe. */
 public final class IssuerHttpClient {
     private static final int MAX_RESPONSE_BYTES = 256 * 1024;
-    private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(3);
     private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     public record Response(int status, HttpHeaders headers, byte[] body) {}
@@ -48,8 +48,7 @@ public final class IssuerHttpClient {
                 .thenComposeAsync(
                         rules -> connector
                                 .applyTimeout(
-                                        connector.openChannel(rules, TlsContexts.HTTP_1_ONLY, () -> {}),
-                                        CONNECT_TIMEOUT_NANOS)
+                                        connector.openChannel(rules, TlsContexts.HTTP_1_ONLY, () -> {}), SILENCE_NANOS)
                                 .thenCompose(channel -> exchangeMessages(channel, createRequest(url, fields, form))),
                         connector.eventLoop);
     }

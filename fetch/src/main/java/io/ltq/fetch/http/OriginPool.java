@@ -1,10 +1,6 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.ltq.engine.spi.FetchPriority;
-import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
@@ -20,26 +16,18 @@ import org.jspecify.annotations.Nullable;
  * carry one request at a time. Confined to its event loop.
  */
 final class OriginPool {
-    /** If TCP gives up although the origin has sent something this recently, the path is congested, not broken. */
-    private static final long MAX_CONGESTED_SILENCE_NANOS = MILLISECONDS.toNanos(1500);
-    /** An origin without a response for this long is not known to work. */
-    private static final long MAX_RESPONSE_GAP_NANOS = SECONDS.toNanos(3);
-
     final PodHttpClient client;
     final OriginRules rules;
     final Origin origin;
     final HeaderField authority;
     final byte[] http1CommonHead;
-    final RoundTrips roundTrips = new RoundTrips();
+    final OriginEvidence evidence;
     final ExchangeQueue queue = new ExchangeQueue();
-    final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
     final ConnectionOpener opener;
     final ServerLimits limits;
 
     /** Since when {@link #queue} has not been empty. */
     long backlogStartNanos;
-    /** When the newest HTTP/1.1 connection that has had a response was established. */
-    long newestAnsweredConnectionNanos = -1;
 
     /** When {@link BacklogMonitor} last visited the exchanges. */
     long lastReviewNanos;
@@ -54,7 +42,6 @@ final class OriginPool {
 
     private @Nullable OriginPool exclusivePool;
     private int establishedCount;
-    private long respondingUntilNanos;
     /** Whether requests share HTTP/2 connections, or may do so until ALPN says otherwise. */
     private boolean multiplexed;
 
@@ -69,6 +56,7 @@ final class OriginPool {
         authority = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
         http1CommonHead = Http1Connection.encodeCommonHead(authority);
         multiplexed = !isExclusive() && (origin.secure() || rules.http2PriorKnowledge());
+        evidence = new OriginEvidence(client.congestion);
         opener = new ConnectionOpener(this, client);
     }
 
@@ -153,15 +141,6 @@ final class OriginPool {
         return establishedCount - available.size();
     }
 
-    void recordResponse(long sentNanos, long nowNanos) {
-        respondingUntilNanos = nowNanos + MAX_RESPONSE_GAP_NANOS;
-        client.congestion.recordResponse(sentNanos, nowNanos);
-    }
-
-    boolean isResponding(long nowNanos) {
-        return nowNanos < respondingUntilNanos;
-    }
-
     /** Records whether {@code connection} can take another request and whether it has none. */
     void updateConnection(Connection connection, boolean hasCapacity, boolean idle) {
         client.setIdle(connection, idle);
@@ -179,7 +158,8 @@ final class OriginPool {
     void releaseIdleConnections(long nowNanos) {
         while (!multiplexed
                 && !available.isEmpty()
-                && acceptQueue.tryReleaseConnection(nowNanos - available.getFirst().idleSinceNanos, nowNanos)) {
+                && evidence.acceptQueue.tryReleaseConnection(
+                        nowNanos - available.getFirst().idleSinceNanos, nowNanos)) {
             available.getFirst().closeConnection(Failure.CLOSED_BY_CLIENT);
         }
     }
@@ -198,9 +178,7 @@ final class OriginPool {
 
     /** Reacts to a connection on which TCP has given up, and returns the failure of its requests. */
     Failure handlePathFailure() {
-        long nowNanos = client.clock.updateTime();
-        if (nowNanos - roundTrips.getLastReceiptNanos() < MAX_CONGESTED_SILENCE_NANOS) {
-            opener.recordPathCongestion(nowNanos);
+        if (evidence.recordPathFailure(client.clock.updateTime())) {
             return new Failure(Failure.Kind.REFUSED, "The network path to the server is congested");
         }
         // Each idle connection to a lost host would hold a retry until TCP gives up again.
@@ -234,7 +212,7 @@ final class OriginPool {
         if (establishedCount > 0 || opener.getAttemptCount() > 0 || hasExchanges() || exclusivePool != null) {
             return;
         }
-        if (opener.isPathCongested(client.clock.getNanos())) {
+        if (evidence.isPathCongested(client.clock.getNanos())) {
             client.dispatchOnNextTick(this);
         } else {
             client.removePool(this);

@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
@@ -18,12 +19,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
-final class ReadProbe {
-    /** A probe is replaced if its connection, or the reply after that, takes this long. */
-    private static final long STEP_TIMEOUT_NANOS = SECONDS.toNanos(3);
-
-    /** The probes that succeeded. */
-    final RoundTrips roundTrips = new RoundTrips();
+final class ReadProbe extends Evidence {
 
     private final PodHttpClient client;
     private final OriginRules rules;
@@ -31,17 +27,16 @@ final class ReadProbe {
     private CompletableFuture<Boolean> outcome = CompletableFuture.completedFuture(false);
 
     private long nextProbeNanos;
-    private long silentSinceNanos;
     /** Whether a probe has connected since the last success. Connecting again is no progress. */
     private boolean connected;
 
     ReadProbe(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
-        silentSinceNanos = client.clock.getNanos();
+        expectReaction(client.clock.getNanos());
     }
 
-    /** Starts a probe if the previous one has succeeded or its step timeout has passed. */
+    /** Starts a probe if the previous one has succeeded or its connection, or the reply after that, has taken too long. */
     void continueProbing(long nowNanos) {
         if (nowNanos < nextProbeNanos) {
             return;
@@ -50,7 +45,7 @@ final class ReadProbe {
         if (client.tryReserveConnection(0, 1)) {
             startProbe(nowNanos);
         } else {
-            restartSilence(nowNanos);
+            expectReaction(nowNanos);
         }
     }
 
@@ -58,17 +53,13 @@ final class ReadProbe {
         outcome.complete(false);
     }
 
-    void restartSilence(long nowNanos) {
-        silentSinceNanos = nowNanos;
-    }
-
     /** Returns for how long probes have made no progress, less the tolerated transit time. */
-    long getSilenceNanos(long nowNanos) {
-        return Math.max(0, nowNanos - silentSinceNanos - Transfer.TOLERATED_TRANSIT_NANOS);
+    long measureSilenceNanos(long nowNanos) {
+        return Math.max(0, getSilenceNanos(this, nowNanos) - TRANSIT_NANOS);
     }
 
     private void startProbe(long startNanos) {
-        nextProbeNanos = startNanos + STEP_TIMEOUT_NANOS;
+        nextProbeNanos = startNanos + SILENCE_NANOS;
         CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, () -> {});
         CompletableFuture<Boolean> current = new CompletableFuture<>();
         outcome = current;
@@ -99,10 +90,10 @@ final class ReadProbe {
 
     private void awaitReply(DuplexChannel channel, CompletableFuture<Boolean> current) {
         long nowNanos = client.clock.updateTime();
-        nextProbeNanos = nowNanos + STEP_TIMEOUT_NANOS;
+        nextProbeNanos = nowNanos + SILENCE_NANOS;
         if (!connected) {
             connected = true;
-            restartSilence(nowNanos);
+            expectReaction(nowNanos);
         }
         channel.pipeline().addLast(new ReplyReader(current));
         channel.shutdownOutput();
@@ -110,10 +101,9 @@ final class ReadProbe {
 
     private void recordSuccess(long startNanos) {
         long nowNanos = client.clock.updateTime();
-        roundTrips.recordRoundTrip(startNanos, nowNanos);
+        recordRoundTrip(startNanos, nowNanos);
         nextProbeNanos = nowNanos;
         connected = false;
-        restartSilence(nowNanos);
     }
 
     private static final class ReplyReader extends SimpleChannelInboundHandler<Object> {
@@ -133,7 +123,7 @@ final class ReadProbe {
             outcome.complete(true);
         }
 
-        /** TCP does not give up within the step timeout, so {@code cause} is a server that closes with a reset. */
+        /** TCP does not give up before the probe is replaced, so {@code cause} is a server that closes with a reset. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             outcome.complete(true);

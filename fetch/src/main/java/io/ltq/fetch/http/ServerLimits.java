@@ -31,6 +31,10 @@ final class ServerLimits {
         }
     }
 
+    long getMaxStreamCount() {
+        return maxStreamCount;
+    }
+
     void setMaxStreamCount(long streamCount) {
         maxStreamCount = streamCount;
     }

@@ -1,105 +1,35 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One written request and its response, for both protocols: the timeout rule, body limits, content decoding, and the
- * guarantee that the exchange learns of its arrival and of its end once. Times are on the running clock. Confined to the
- * connection's event loop.
+ * The response to a {@link SentRequest}, for both protocols: body limits, flow control, content decoding, and the guarantee that the
+ * exchange learns of its end once. Confined to the connection's event loop.
  */
-final class Transfer implements Exchange.Handle {
-    /** The delay in each direction that may count toward a timeout, so that a busy connection needs no probe. */
-    static final long TOLERATED_TRANSIT_NANOS = MILLISECONDS.toNanos(200);
-    /** The most by which a server can postpone a timeout by delaying its acknowledgements or a large body. */
-    private static final long MAX_TRANSIT_NANOS = SECONDS.toNanos(15);
-
+final class Transfer extends SentRequest {
     /**
      * The timeout restarts after each this many bytes of a body. A large body takes many round trips, and a receiver cannot
      * tell whether those or the pod are slow. A new TCP connection delivers this much in two.
      */
     private static final int PROGRESS_BYTES = 32 * 1024;
 
-    private static final long UNCONFIRMED = -1;
-
     /** An unneeded body up to this size is read, which costs less than replacing an HTTP/1.1 connection. */
     private static final int MAX_DISCARDED_BYTES = 64 * 1024;
     /** A larger body is decoded and hashed off the event loop. */
     private static final int MAX_INLINE_BYTES = 256 * 1024;
 
-    final Exchange exchange;
-    final Connection connection;
     final int streamId;
-    final long sentNanos;
     private @Nullable ResponseHead head;
     private @Nullable BodyBuffer buffer;
     private int contentLength = -1;
     private long receivedBytes;
-    /** By when the server's host had received the request. */
-    private long confirmedNanos = UNCONFIRMED;
-
-    private long lastProgressNanos;
-    /** For how long in all the server was not allowed to send. */
-    private long blockedNanos;
-
-    private boolean arrivalBounded;
-    /** Whether {@link UnreadRequests} will bound the arrival. */
-    private boolean awaitingEvidence;
-
-    private boolean ended;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
-        this.exchange = exchange;
-        this.connection = connection;
+        super(exchange, connection);
         this.streamId = streamId;
-        sentNanos = connection.client.clock.getNanos();
-        lastProgressNanos = sentNanos;
-    }
-
-    boolean isConfirmed() {
-        return confirmedNanos != UNCONFIRMED;
-    }
-
-    /** Records that the server's host had received the request by {@code timeNanos}. */
-    void confirmArrival(long timeNanos) {
-        if (!isConfirmed()) {
-            confirmedNanos = Math.max(timeNanos, sentNanos);
-            boundArrivalIfEnded();
-        }
-    }
-
-    /** An unconfirmed request has no bound while its connection is open: it may still be in the send buffer. */
-    void boundArrivalIfEnded() {
-        if (!ended || arrivalBounded || awaitingEvidence) {
-            return;
-        }
-        if (connection.isClosedByPeer() || (isConfirmed() && connection.isConfirmedByProcess())) {
-            boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
-        } else if (connection.isClosed()) {
-            awaitReadEvidence();
-        }
-    }
-
-    /** Bounds the arrival of a request that was reset at {@code resetNanos}, whose server read at {@code evidenceNanos}. */
-    void boundArrivalAfterReset(long resetNanos, long evidenceNanos) {
-        long latestNanos = Math.max(
-                evidenceNanos + SendAuthority.FORWARDING_BOUND_NANOS,
-                resetNanos
-                        + (isConfirmed() ? SendAuthority.FORWARDING_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS));
-        boundArrival(latestNanos - connection.client.clock.getNanos());
-    }
-
-    /** Takes the time of the confirmation, which is in the past, as that of the arrival at the pod itself. */
-    void boundArrivalByConfirmation() {
-        if (isConfirmed()) {
-            boundArrival(confirmedNanos - connection.client.clock.getNanos());
-        }
     }
 
     boolean hasHead() {
@@ -108,11 +38,7 @@ final class Transfer implements Exchange.Handle {
 
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
-        long nowNanos = connection.client.clock.getNanos();
-        connection.pool.recordResponse(sentNanos, nowNanos);
-        // With a congestion window of one segment, even a small body follows its head by a round trip.
-        lastProgressNanos = Math.max(sentNanos, nowNanos - TOLERATED_TRANSIT_NANOS);
-        boundArrival(0);
+        recordResponse();
         int status = responseHead.getStatus();
         if (RequestSize.isRejection(status, exchange)) {
             abortTransfer(RequestSize.createRejection(exchange, status, "The server answered " + status));
@@ -136,7 +62,7 @@ final class Transfer implements Exchange.Handle {
 
     void receiveContent(byte[] source, int start, int count) {
         if (receivedBytes % PROGRESS_BYTES + count >= PROGRESS_BYTES) {
-            lastProgressNanos = connection.client.clock.updateTime();
+            recordProgress();
         }
         receivedBytes += count;
         if (buffer == null) {
@@ -154,6 +80,7 @@ final class Transfer implements Exchange.Handle {
     }
 
     /** Returns whether the server must wait for room in the {@link BodyBudget}. */
+    @Override
     boolean isBlocked() {
         return buffer != null && buffer.isBlocked();
     }
@@ -176,9 +103,7 @@ final class Transfer implements Exchange.Handle {
             return;
         }
         if (current.isBlocked()) {
-            long nowNanos = connection.client.clock.getNanos();
-            blockedNanos += nowNanos - lastProgressNanos;
-            lastProgressNanos = nowNanos;
+            recordBlockedTime();
         }
         extendWindowIfNeeded(current);
     }
@@ -249,38 +174,6 @@ final class Transfer implements Exchange.Handle {
     }
 
     @Override
-    public boolean isReceived() {
-        return ended;
-    }
-
-    /** See journal/fetch-timeouts.md. */
-    @Override
-    public boolean hasTimedOut(long timeoutNanos) {
-        long nowNanos = connection.client.clock.getNanos();
-        long overdueNanos = nowNanos - sentNanos - blockedNanos - timeoutNanos;
-        if (overdueNanos < 0 || isBlocked()) {
-            return false;
-        }
-        connection.updateConfirmation(this);
-        long queuedNanos = connection.getQueuedUntilNanos() - lastProgressNanos;
-        if (queuedNanos > 0) {
-            lastProgressNanos += queuedNanos;
-            exchange.onPoolDelay(queuedNanos);
-        }
-        if (isConfirmed()) {
-            long deadlineNanos = Math.max(lastProgressNanos, confirmedNanos - TOLERATED_TRANSIT_NANOS) + timeoutNanos;
-            if (nowNanos >= deadlineNanos && connection.verifyRoundTrip(deadlineNanos - TOLERATED_TRANSIT_NANOS)) {
-                return true;
-            }
-        }
-        // A process without authority may itself be cut off from the network.
-        boolean serverSilent = connection.getSilenceNanos() >= timeoutNanos
-                && exchange.isAuthorized()
-                && !connection.client.congestion.isCongested(nowNanos);
-        return serverSilent || overdueNanos >= MAX_TRANSIT_NANOS;
-    }
-
-    @Override
     public void cancelExchange() {
         if (!ended) {
             connection.cancelTransfer(this);
@@ -312,25 +205,6 @@ final class Transfer implements Exchange.Handle {
         if (buffer != null) {
             buffer.releaseReservation();
             buffer = null;
-        }
-    }
-
-    /** A server may read a slightly later request first, so evidence must follow the confirmation by the forwarding bound. */
-    private void awaitReadEvidence() {
-        long nowNanos = connection.client.clock.getNanos();
-        long evidenceStartNanos = isConfirmed() ? confirmedNanos + SendAuthority.FORWARDING_BOUND_NANOS : nowNanos;
-        if (connection.hasServerReadUntil(evidenceStartNanos)) {
-            boundArrivalAfterReset(nowNanos, nowNanos);
-        } else if (!connection.client.isClosed()) {
-            awaitingEvidence = true;
-            connection.client.getUnreadRequests(connection.pool.rules).addTransfer(this, evidenceStartNanos);
-        }
-    }
-
-    private void boundArrival(long delayNanos) {
-        if (!arrivalBounded) {
-            arrivalBounded = true;
-            exchange.onArrivalBounded(delayNanos);
         }
     }
 

@@ -1,7 +1,8 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static io.ltq.fetch.http.congestion.NetworkTimes.RETENTION_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.fetch.pod.OriginRules;
 import java.util.ArrayDeque;
@@ -16,17 +17,13 @@ import java.util.ArrayDeque;
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
 final class UnreadRequests {
-    private static final long REVIEW_INTERVAL_MS = 100;
-
-    /** Bounds the memory and the probes for a server that never returns. */
-    private static final long MAX_RETENTION_NANOS = MINUTES.toNanos(2);
 
     /**
      * A request that awaits evidence.
      *
      * @param evidenceStartNanos from when a request or probe that the server reads is evidence for this one
      */
-    private record Entry(Transfer transfer, long resetNanos, long evidenceStartNanos) {}
+    private record Entry(SentRequest request, long resetNanos, long evidenceStartNanos) {}
 
     private final PodHttpClient client;
     private final OriginRules rules;
@@ -40,8 +37,8 @@ final class UnreadRequests {
         client.eventLoop.execute(this::reviewEntries);
     }
 
-    void addTransfer(Transfer transfer, long evidenceStartNanos) {
-        entries.add(new Entry(transfer, client.clock.getNanos(), evidenceStartNanos));
+    void addRequest(SentRequest request, long evidenceStartNanos) {
+        entries.add(new Entry(request, client.clock.getNanos(), evidenceStartNanos));
     }
 
     private void reviewEntries() {
@@ -52,19 +49,19 @@ final class UnreadRequests {
             client.removeUnreadRequests(rules);
             return;
         }
-        client.eventLoop.schedule(this::reviewEntries, REVIEW_INTERVAL_MS, MILLISECONDS);
+        client.eventLoop.schedule(this::reviewEntries, REVIEW_NANOS, NANOSECONDS);
         probe.continueProbing(nowNanos);
         reportSilence(nowNanos);
     }
 
     private boolean tryReleaseEntry(Entry entry, long nowNanos) {
-        if (probe.roundTrips.hasRoundTripSince(entry.evidenceStartNanos())) {
-            entry.transfer().boundArrivalAfterReset(entry.resetNanos(), probe.roundTrips.getLastReceiptNanos());
+        if (probe.hasRoundTripSince(entry.evidenceStartNanos())) {
+            entry.request().boundArrivalAfterReset(entry.resetNanos(), probe.getLastReceiptNanos());
             return true;
         }
-        if (entry.transfer().connection.hasServerReadUntil(entry.evidenceStartNanos())
-                || nowNanos - entry.resetNanos() >= MAX_RETENTION_NANOS) {
-            entry.transfer().boundArrivalAfterReset(entry.resetNanos(), nowNanos);
+        if (entry.request().connection.getEvidence().hasServerReadUntil(entry.evidenceStartNanos())
+                || nowNanos - entry.resetNanos() >= RETENTION_NANOS) {
+            entry.request().boundArrivalAfterReset(entry.resetNanos(), nowNanos);
             return true;
         }
         return false;
@@ -72,14 +69,13 @@ final class UnreadRequests {
 
     /** As for a timeout, silence does not count while this process may be cut off or responses are merely late. */
     private void reportSilence(long nowNanos) {
-        OriginPool pool = entries.getLast().transfer().connection.pool;
-        if (client.congestion.isCongested(nowNanos)
-                || pool.opener.isPathCongested(nowNanos)
-                || entries.stream().noneMatch(entry -> entry.transfer().exchange.isAuthorized())) {
-            probe.restartSilence(nowNanos);
+        OriginPool pool = entries.getLast().request().connection.pool;
+        if (pool.evidence.isSilenceExcused(nowNanos)
+                || entries.stream().noneMatch(entry -> entry.request().exchange.isAuthorized())) {
+            probe.expectReaction(nowNanos);
             return;
         }
-        long silenceNanos = probe.getSilenceNanos(nowNanos);
-        entries.forEach(entry -> entry.transfer().exchange.onUnread(silenceNanos));
+        long silenceNanos = probe.measureSilenceNanos(nowNanos);
+        entries.forEach(entry -> entry.request().exchange.onUnread(silenceNanos));
     }
 }

@@ -1,5 +1,7 @@
 package io.ltq.fetch.http.congestion;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,8 +18,6 @@ public final class AcceptQueueMonitor {
     /** Too many consecutive connections for all of them to have gone to stalled pods. */
     static final int MIN_BACKLOG_LENGTH = 32;
 
-    private static final long MIN_BACKLOG_AGE_NANOS = MILLISECONDS.toNanos(400);
-
     /** Applies after a backlog, so that the waiting requests do not cause the next. */
     static final int MAX_UNACCEPTED_COUNT = 48;
 
@@ -28,9 +28,6 @@ public final class AcceptQueueMonitor {
 
     /** The last connections of a backlog may have gone to stalled pods, and then nothing shows their accept. */
     private static final long MAX_REMAINDER_AGE_NANOS = SECONDS.toNanos(10);
-
-    /** A connection may always be opened this often. Its response refutes a backlog that was wrongly inferred. */
-    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private static final int MAX_ENTRY_COUNT = 4096;
 
@@ -54,7 +51,7 @@ public final class AcceptQueueMonitor {
 
     /** Records the first request of a connection that is not known to be accepted. */
     public Entry recordFirstRequest(long sentNanos) {
-        nextProbeNanos = sentNanos + PROBE_INTERVAL_NANOS;
+        nextProbeNanos = sentNanos + REVIEW_NANOS;
         Entry entry = new Entry(sentNanos);
         if (entries.size() < MAX_ENTRY_COUNT) {
             entries.add(entry);
@@ -98,7 +95,7 @@ public final class AcceptQueueMonitor {
         return nowNanos - lastBacklogNanos < periodNanos;
     }
 
-    /** Returns how many connection attempts may be in progress. */
+    /** Returns how many connection attempts may be in progress. One is allowed per review, to refute a wrongly inferred backlog. */
     public int getAttemptLimit(long nowNanos) {
         return hadRecentBacklog(nowNanos)
                 ? Math.max(MAX_UNACCEPTED_COUNT - entries.size(), nowNanos >= nextProbeNanos ? 1 : 0)
@@ -119,7 +116,7 @@ public final class AcceptQueueMonitor {
                 && nowNanos - entries.get(0).sentNanos < MAX_REMAINDER_AGE_NANOS;
         int minLength = hasRemainder ? 1 : MIN_BACKLOG_LENGTH;
         boolean hasBacklog = entries.size() >= minLength
-                && latestAnsweredSentNanos - entries.get(minLength - 1).sentNanos >= MIN_BACKLOG_AGE_NANOS
+                && latestAnsweredSentNanos - entries.get(minLength - 1).sentNanos >= 2 * TRANSIT_NANOS
                 && nowNanos - latestAnsweredSentNanos < EVIDENCE_LIFETIME_NANOS;
         if (hasBacklog) {
             lastBacklogNanos = nowNanos;

@@ -1,27 +1,25 @@
 package io.ltq.fetch.http.congestion;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 
 /**
  * Detects a queue in this process's own network path: responses still arrive, but all of them late, whatever their origin.
  * The silence of one origin is then no evidence against it. Confined to its event loop.
  */
 public final class CongestionDetector {
-    private static final long LATE_RESPONSE_NANOS = SECONDS.toNanos(1);
     private static final int MIN_LATE_RESPONSE_COUNT = 16;
-    private static final long EVIDENCE_LIFETIME_NANOS = SECONDS.toNanos(3);
 
     private int consecutiveLateCount;
     private long lastResponseNanos;
 
     public void recordResponse(long sentNanos, long nowNanos) {
-        boolean late = nowNanos - sentNanos >= LATE_RESPONSE_NANOS;
+        boolean late = nowNanos - sentNanos >= LATE_NANOS;
         consecutiveLateCount = late ? Math.min(consecutiveLateCount + 1, MIN_LATE_RESPONSE_COUNT) : 0;
         lastResponseNanos = nowNanos;
     }
 
     public boolean isCongested(long nowNanos) {
-        return consecutiveLateCount == MIN_LATE_RESPONSE_COUNT
-                && nowNanos - lastResponseNanos < EVIDENCE_LIFETIME_NANOS;
+        return consecutiveLateCount == MIN_LATE_RESPONSE_COUNT && nowNanos - lastResponseNanos < SILENCE_NANOS;
     }
 }

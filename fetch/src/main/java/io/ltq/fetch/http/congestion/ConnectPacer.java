@@ -1,5 +1,6 @@
 package io.ltq.fetch.http.congestion;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -8,8 +9,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * round trip. See journal/http-congestion.md. Confined to its event loop.
  */
 public final class ConnectPacer {
-    /** An attempt that makes no progress for this long is replaced, whatever the earlier connect times. */
-    public static final long MAX_REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(3000);
 
     /** Concurrent attempts grow with the established connections, which keeps a burst within a listen backlog. */
     private static final int INITIAL_ATTEMPT_LIMIT = 32;
@@ -24,10 +23,9 @@ public final class ConnectPacer {
     private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(50);
 
     private static final int REPLACEMENT_DELAY_FACTOR = 4;
-    private static final long MIN_REPLACEMENT_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-    private long minConnectNanos = MAX_REPLACEMENT_DELAY_NANOS;
-    private long lastConnectNanos = MAX_REPLACEMENT_DELAY_NANOS;
+    private long minConnectNanos = SILENCE_NANOS;
+    private long lastConnectNanos = SILENCE_NANOS;
 
     /** Records the duration of an attempt that succeeded, or that was replaced while no other succeeded. */
     public void recordConnectTime(long connectNanos) {
@@ -51,8 +49,6 @@ public final class ConnectPacer {
      * and TCP repeats it only after a second.
      */
     public long getReplacementDelayNanos() {
-        return Math.min(
-                Math.max(REPLACEMENT_DELAY_FACTOR * lastConnectNanos, MIN_REPLACEMENT_DELAY_NANOS),
-                MAX_REPLACEMENT_DELAY_NANOS);
+        return Math.min(Math.max(REPLACEMENT_DELAY_FACTOR * lastConnectNanos, MAX_QUEUEING_NANOS), SILENCE_NANOS);
     }
 }

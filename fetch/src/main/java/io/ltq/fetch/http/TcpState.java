@@ -7,15 +7,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 
-/** Linux's TCP acknowledgements and keepalive probes, which replace the PING that HTTP/1.1 lacks. */
-final class TcpLiveness {
+/** What Linux knows about a TCP connection, and its keepalive probes. */
+final class TcpState {
     static final long UNACKNOWLEDGED = Long.MAX_VALUE;
     static final long MIN_RETRANSMISSION_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
     /** The least value of TCP_KEEPIDLE. */
     private static final int MIN_IDLE_SECONDS = 1;
 
-    private TcpLiveness() {}
+    private TcpState() {}
 
     /** Returns the age of the last acknowledgement, or {@link #UNACKNOWLEDGED} if it does not cover all sent bytes. */
     static long getAcknowledgementAgeNanos(EpollSocketChannel socket) {

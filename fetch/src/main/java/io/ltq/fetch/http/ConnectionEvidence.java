@@ -1,0 +1,34 @@
+package io.ltq.fetch.http;
+
+/** What one connection has shown about the arrival of its requests. It is all that a {@link SentRequest} judges by. */
+abstract class ConnectionEvidence extends Evidence {
+    final Connection connection;
+    final OriginEvidence origin;
+
+    ConnectionEvidence(Connection connection) {
+        this.connection = connection;
+        origin = connection.pool.evidence;
+    }
+
+    /** Seeks the confirmation of {@code request}, which has none and whose timeout would otherwise be due. */
+    abstract void seekConfirmation(SentRequest request, long nowNanos);
+
+    /** Returns whether a round trip that began at {@code sinceNanos} or later has completed; if not, begins one. */
+    abstract boolean verifyRoundTrip(long sinceNanos, long nowNanos);
+
+    /** Returns for how long the server has sent nothing although a probe is outstanding. */
+    abstract long measureSilenceNanos(long nowNanos);
+
+    /** Returns whether confirmations come from the server's process, rather than from its kernel. */
+    abstract boolean isConfirmedByProcess();
+
+    /** Returns until when the current request may have waited for the server to accept this connection. */
+    long getQueuedUntilNanos(long nowNanos) {
+        return 0;
+    }
+
+    /** Returns whether other connections show that the server has read what this one delivered before {@code timeNanos}. */
+    boolean hasServerReadUntil(long timeNanos) {
+        return false;
+    }
+}

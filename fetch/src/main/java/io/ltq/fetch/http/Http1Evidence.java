@@ -1,0 +1,112 @@
+package io.ltq.fetch.http;
+
+import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
+import io.netty.channel.epoll.EpollSocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HTTP/1.1 has no PING, so the evidence is TCP's acknowledgement, a keepalive probe, and the responses on the origin's other
+ * connections. Without epoll there is none, and a timeout runs from the write.
+ */
+final class Http1Evidence extends ConnectionEvidence {
+    private final long establishedNanos;
+    private boolean answered;
+
+    /** Null if the server was known to have accepted this connection when the current request was sent. */
+    private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
+
+    Http1Evidence(Connection connection, long establishedNanos) {
+        super(connection);
+        this.establishedNanos = establishedNanos;
+    }
+
+    void recordRequest(long sentNanos) {
+        boolean accepted = connection.pool.origin.secure() || establishedNanos <= origin.newestAnsweredConnectionNanos;
+        acceptQueueEntry = accepted ? null : origin.acceptQueue.recordFirstRequest(sentNanos);
+    }
+
+    void recordAnswer(SentRequest request, long nowNanos) {
+        origin.recordRoundTrip(request.sentNanos, nowNanos);
+        origin.newestAnsweredConnectionNanos = Math.max(origin.newestAnsweredConnectionNanos, establishedNanos);
+        recordAccept(nowNanos);
+        origin.acceptQueue.recordResponse(request.sentNanos);
+        setProbing(false, nowNanos);
+        request.confirmArrival(nowNanos);
+    }
+
+    void recordEnd() {
+        answered = true;
+    }
+
+    /** Returns whether the connection has carried a whole response. */
+    boolean isReused() {
+        return answered;
+    }
+
+    /** Records a reaction of the server's process. */
+    void recordAccept(long nowNanos) {
+        if (acceptQueueEntry != null) {
+            origin.acceptQueue.recordAccept(acceptQueueEntry, nowNanos);
+        }
+    }
+
+    @Override
+    void seekConfirmation(SentRequest request, long nowNanos) {
+        if (connection.isWriteBlocked()) {
+            return;
+        }
+        long ageNanos = connection.channel instanceof EpollSocketChannel socket
+                ? TcpState.getAcknowledgementAgeNanos(socket)
+                : nowNanos - request.sentNanos;
+        if (ageNanos != TcpState.UNACKNOWLEDGED) {
+            request.confirmArrival(nowNanos - ageNanos);
+        }
+    }
+
+    @Override
+    boolean verifyRoundTrip(long sinceNanos, long nowNanos) {
+        if (!(connection.channel instanceof EpollSocketChannel socket)) {
+            return true;
+        }
+        // After slow round trips the server's TCP repeats a lost response late, which neither kind of evidence shows.
+        if (nowNanos < sinceNanos + TcpState.getMaxRoundTripNanos(socket)) {
+            return false;
+        }
+        boolean verified = origin.hasRoundTripSince(sinceNanos) || TcpState.hasRecentAcknowledgement(socket);
+        setProbing(!verified, nowNanos);
+        return verified;
+    }
+
+    @Override
+    long measureSilenceNanos(long nowNanos) {
+        return getSilenceNanos(origin, nowNanos);
+    }
+
+    @Override
+    boolean isConfirmedByProcess() {
+        return false;
+    }
+
+    @Override
+    long getQueuedUntilNanos(long nowNanos) {
+        return acceptQueueEntry == null ? 0 : origin.acceptQueue.getQueuedUntilNanos(acceptQueueEntry, nowNanos);
+    }
+
+    /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */
+    @Override
+    boolean hasServerReadUntil(long timeNanos) {
+        return origin.acceptQueue.getLatestAnsweredSentNanos() >= timeNanos
+                && (answered || connection.pool.origin.secure() || origin.newestAnsweredConnectionNanos >= timeNanos);
+    }
+
+    private void setProbing(boolean enabled, long nowNanos) {
+        if (isReactionDue() != enabled && connection.channel instanceof EpollSocketChannel socket) {
+            TcpState.setProbing(socket, enabled);
+            if (enabled) {
+                expectReaction(nowNanos);
+            } else {
+                cancelExpectation();
+            }
+        }
+    }
+}

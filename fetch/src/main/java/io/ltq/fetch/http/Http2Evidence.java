@@ -1,0 +1,144 @@
+package io.ltq.fetch.http;
+
+import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.ArrayDeque;
+
+/**
+ * How far the server has read an HTTP/2 connection. TCP delivers in order, so a frame on a stream confirms the arrival of all
+ * earlier requests, and a PING acknowledgement that of all requests before the PING. A busy connection therefore needs no PING.
+ */
+final class Http2Evidence extends ConnectionEvidence {
+    private static final long MAX_PROMPT_CONFIRMATION_NANOS = TRANSIT_NANOS / 2;
+
+    private final Runnable pingWriter;
+    /** In the order of writing. A cancelled request stays here, because it may still arrive. */
+    private final ArrayDeque<Transfer> unconfirmed = new ArrayDeque<>(4);
+
+    private long pingSentNanos;
+    private int lastStreamIdBeforePing;
+    private long lastConfirmationDelayNanos = Long.MAX_VALUE;
+
+    Http2Evidence(Connection connection, Runnable pingWriter) {
+        super(connection);
+        this.pingWriter = pingWriter;
+    }
+
+    void recordRequest(Transfer transfer) {
+        unconfirmed.add(transfer);
+    }
+
+    /** Records that the server has sent a frame on the stream of {@code transfer}. */
+    void recordAnswer(Transfer transfer, long nowNanos) {
+        recordRoundTrip(transfer.sentNanos, nowNanos);
+        confirmStreams(transfer.streamId, nowNanos);
+    }
+
+    /** Records that a PING is written now, unless one is outstanding. */
+    boolean tryBeginPing(long nowNanos) {
+        if (isReactionDue()) {
+            return false;
+        }
+        pingSentNanos = nowNanos;
+        lastStreamIdBeforePing = unconfirmed.isEmpty() ? 0 : unconfirmed.getLast().streamId;
+        // A reaction was due to the oldest unconfirmed request already.
+        expectReaction(unconfirmed.isEmpty() ? nowNanos : unconfirmed.getFirst().sentNanos);
+        return true;
+    }
+
+    void recordPingAck(long nowNanos) {
+        if (isReactionDue()) {
+            cancelExpectation();
+            recordRoundTrip(pingSentNanos, nowNanos);
+            confirmStreams(lastStreamIdBeforePing, nowNanos);
+        }
+    }
+
+    /**
+     * Sends a PING if a confirmation is overdue. Half of all responses take longer than a transit, so on a quiet connection the
+     * host's acknowledgement, which costs no packet, postpones that until the forwarding bound.
+     */
+    void probeIfOverdue(long nowNanos) {
+        if (isReactionDue() || !hasUnconfirmedRequest(nowNanos - TRANSIT_NANOS)) {
+            return;
+        }
+        if (hasUnconfirmedRequest(nowNanos - FORWARDING_BOUND_NANOS) || !isAcknowledgedByHost()) {
+            sendPing(nowNanos);
+        } else {
+            unconfirmed.forEach(transfer -> transfer.recordHostAcknowledgement(nowNanos));
+        }
+    }
+
+    boolean hasUnconfirmedRequest(long sentByNanos) {
+        return !unconfirmed.isEmpty() && unconfirmed.getFirst().sentNanos <= sentByNanos;
+    }
+
+    /** Returns whether confirmations arrive so promptly that no request can be waiting long in the send buffer. */
+    boolean isConfirmingPromptly(long nowNanos) {
+        return lastConfirmationDelayNanos < MAX_PROMPT_CONFIRMATION_NANOS
+                && !hasUnconfirmedRequest(nowNanos - MAX_PROMPT_CONFIRMATION_NANOS);
+    }
+
+    boolean hasUnauthorizedRequest(long sentByNanos) {
+        return hasUnconfirmedRequest(sentByNanos)
+                && unconfirmed.stream()
+                        .takeWhile(transfer -> transfer.sentNanos <= sentByNanos)
+                        .anyMatch(transfer -> !transfer.exchange.isAuthorized());
+    }
+
+    /** Bounds the arrival of the remaining requests, once their connection is closed and their transfers have ended. */
+    void boundArrivals() {
+        unconfirmed.forEach(Transfer::boundArrivalIfEnded);
+        unconfirmed.clear();
+    }
+
+    @Override
+    void seekConfirmation(SentRequest request, long nowNanos) {
+        sendPing(nowNanos);
+    }
+
+    @Override
+    boolean verifyRoundTrip(long sinceNanos, long nowNanos) {
+        boolean verified = hasRoundTripSince(sinceNanos);
+        if (!verified) {
+            sendPing(nowNanos);
+        }
+        return verified;
+    }
+
+    /** Excludes two round trips: a PING may wait one for the congestion window. */
+    @Override
+    long measureSilenceNanos(long nowNanos) {
+        long silenceNanos = getSilenceNanos(this, nowNanos);
+        return silenceNanos > TRANSIT_NANOS && connection.channel instanceof EpollSocketChannel socket
+                ? silenceNanos - 2 * TcpState.getMaxRoundTripNanos(socket)
+                : silenceNanos;
+    }
+
+    @Override
+    boolean isConfirmedByProcess() {
+        return true;
+    }
+
+    private boolean isAcknowledgedByHost() {
+        return !connection.isWriteBlocked()
+                && connection.channel instanceof EpollSocketChannel socket
+                && TcpState.getAcknowledgementAgeNanos(socket) != TcpState.UNACKNOWLEDGED;
+    }
+
+    private void sendPing(long nowNanos) {
+        if (tryBeginPing(nowNanos)) {
+            pingWriter.run();
+        }
+    }
+
+    private void confirmStreams(int lastStreamId, long nowNanos) {
+        while (!unconfirmed.isEmpty() && unconfirmed.getFirst().streamId <= lastStreamId) {
+            Transfer transfer = unconfirmed.remove();
+            lastConfirmationDelayNanos = nowNanos - transfer.sentNanos;
+            transfer.confirmArrival(nowNanos);
+        }
+    }
+}

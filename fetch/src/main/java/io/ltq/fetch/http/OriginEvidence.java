@@ -1,0 +1,50 @@
+package io.ltq.fetch.http;
+
+import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+
+import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
+import io.ltq.fetch.http.congestion.CongestionDetector;
+
+/** What all connections of one pool have shown. A reaction is due from it while the pool tries to connect. */
+final class OriginEvidence extends Evidence {
+    final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
+
+    /** When the newest HTTP/1.1 connection that has had a response was established. */
+    long newestAnsweredConnectionNanos = -1;
+
+    private final CongestionDetector loopCongestion;
+    private long respondingUntilNanos;
+    private long congestedUntilNanos;
+
+    OriginEvidence(CongestionDetector loopCongestion) {
+        this.loopCongestion = loopCongestion;
+    }
+
+    void recordResponse(long sentNanos, long nowNanos) {
+        respondingUntilNanos = nowNanos + SILENCE_NANOS;
+        loopCongestion.recordResponse(sentNanos, nowNanos);
+    }
+
+    boolean isResponding(long nowNanos) {
+        return nowNanos < respondingUntilNanos;
+    }
+
+    /** Records that TCP gave up on a connection. Returns whether the path is congested rather than broken: the origin still sends. */
+    boolean recordPathFailure(long nowNanos) {
+        boolean congested = nowNanos - getLastReceiptNanos() < SILENCE_NANOS / 2;
+        if (congested) {
+            congestedUntilNanos = nowNanos + GRACE_NANOS;
+        }
+        return congested;
+    }
+
+    boolean isPathCongested(long nowNanos) {
+        return nowNanos < congestedUntilNanos;
+    }
+
+    /** Returns whether silence is no evidence against the server, because its path or all of this loop's paths are congested. */
+    boolean isSilenceExcused(long nowNanos) {
+        return isPathCongested(nowNanos) || loopCongestion.isCongested(nowNanos);
+    }
+}

@@ -1,0 +1,166 @@
+package io.ltq.fetch.http;
+
+import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
+
+import io.ltq.fetch.SendAuthority;
+
+/**
+ * A written request, judged by its connection's {@link ConnectionEvidence}: when it has timed out, and by when it can no longer
+ * arrive, which its exchange learns once. Times are on the running clock. Confined to the connection's event loop.
+ */
+abstract class SentRequest implements Exchange.Handle {
+    private static final long UNCONFIRMED = -1;
+
+    final Exchange exchange;
+    final Connection connection;
+    final long sentNanos;
+    /** Whether the response is whole or given up. */
+    boolean ended;
+
+    /** By when the server's host had received the request. */
+    private long confirmedNanos = UNCONFIRMED;
+    /** Whether the host acknowledged it without delay, so that its confirmation was not sought before the forwarding bound. */
+    private boolean acknowledgedPromptly;
+
+    private long lastProgressNanos;
+    /** For how long in all the server was not allowed to send. */
+    private long blockedNanos;
+
+    private boolean arrivalBounded;
+    /** Whether {@link UnreadRequests} will bound the arrival. */
+    private boolean awaitingEvidence;
+
+    SentRequest(Exchange exchange, Connection connection) {
+        this.exchange = exchange;
+        this.connection = connection;
+        sentNanos = connection.client.clock.getNanos();
+        lastProgressNanos = sentNanos;
+    }
+
+    /** Returns whether the server is not allowed to send, which is no part of its timeout. */
+    abstract boolean isBlocked();
+
+    @Override
+    public final boolean isReceived() {
+        return ended;
+    }
+
+    /** See journal/fetch-timeouts.md. */
+    @Override
+    public final boolean hasTimedOut(long timeoutNanos) {
+        long nowNanos = connection.client.clock.getNanos();
+        long overdueNanos = nowNanos - sentNanos - blockedNanos - timeoutNanos;
+        if (overdueNanos < 0 || isBlocked()) {
+            return false;
+        }
+        ConnectionEvidence evidence = connection.getEvidence();
+        if (!isConfirmed()) {
+            evidence.seekConfirmation(this, nowNanos);
+        }
+        long queuedNanos = evidence.getQueuedUntilNanos(nowNanos) - lastProgressNanos;
+        if (queuedNanos > 0) {
+            lastProgressNanos += queuedNanos;
+            exchange.onPoolDelay(queuedNanos);
+        }
+        if (isConfirmed()) {
+            long arrivalNanos =
+                    confirmedNanos - (acknowledgedPromptly ? SendAuthority.FORWARDING_BOUND_NANOS : TRANSIT_NANOS);
+            long deadlineNanos = Math.max(lastProgressNanos, arrivalNanos) + timeoutNanos;
+            if (nowNanos >= deadlineNanos && evidence.verifyRoundTrip(deadlineNanos - TRANSIT_NANOS, nowNanos)) {
+                return true;
+            }
+        }
+        // A process without authority may itself be cut off from the network.
+        boolean serverSilent = evidence.measureSilenceNanos(nowNanos) >= timeoutNanos
+                && exchange.isAuthorized()
+                && !connection.client.congestion.isCongested(nowNanos);
+        return serverSilent || overdueNanos >= GRACE_NANOS;
+    }
+
+    /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */
+    void recordHostAcknowledgement(long nowNanos) {
+        acknowledgedPromptly |= nowNanos - sentNanos < TRANSIT_NANOS + REVIEW_NANOS;
+    }
+
+    void recordResponse() {
+        long nowNanos = connection.client.clock.getNanos();
+        connection.pool.evidence.recordResponse(sentNanos, nowNanos);
+        // With a congestion window of one segment, even a small body follows its head by a round trip.
+        lastProgressNanos = Math.max(sentNanos, nowNanos - TRANSIT_NANOS);
+        boundArrival(0);
+    }
+
+    /** Restarts the timeout. */
+    void recordProgress() {
+        lastProgressNanos = connection.client.clock.updateTime();
+    }
+
+    /** Records that the request {@link #isBlocked} since its last progress. */
+    void recordBlockedTime() {
+        long nowNanos = connection.client.clock.getNanos();
+        blockedNanos += nowNanos - lastProgressNanos;
+        lastProgressNanos = nowNanos;
+    }
+
+    boolean isConfirmed() {
+        return confirmedNanos != UNCONFIRMED;
+    }
+
+    /** Records that the server's host had received the request by {@code timeNanos}. */
+    void confirmArrival(long timeNanos) {
+        if (!isConfirmed()) {
+            confirmedNanos = Math.max(timeNanos, sentNanos);
+            boundArrivalIfEnded();
+        }
+    }
+
+    /** An unconfirmed request has no bound while its connection is open: it may still be in the send buffer. */
+    void boundArrivalIfEnded() {
+        if (!ended || arrivalBounded || awaitingEvidence) {
+            return;
+        }
+        if (connection.isClosedByPeer()
+                || (isConfirmed() && connection.getEvidence().isConfirmedByProcess())) {
+            boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
+        } else if (connection.isClosed()) {
+            awaitReadEvidence();
+        }
+    }
+
+    /** Bounds the arrival of a request that was reset at {@code resetNanos}, whose server read at {@code evidenceNanos}. */
+    void boundArrivalAfterReset(long resetNanos, long evidenceNanos) {
+        long latestNanos = Math.max(
+                evidenceNanos + SendAuthority.FORWARDING_BOUND_NANOS,
+                resetNanos
+                        + (isConfirmed() ? SendAuthority.FORWARDING_BOUND_NANOS : SendAuthority.ARRIVAL_BOUND_NANOS));
+        boundArrival(latestNanos - connection.client.clock.getNanos());
+    }
+
+    /** Takes the time of the confirmation, which is in the past, as that of the arrival at the pod itself. */
+    void boundArrivalByConfirmation() {
+        if (isConfirmed()) {
+            boundArrival(confirmedNanos - connection.client.clock.getNanos());
+        }
+    }
+
+    void boundArrival(long delayNanos) {
+        if (!arrivalBounded) {
+            arrivalBounded = true;
+            exchange.onArrivalBounded(delayNanos);
+        }
+    }
+
+    /** A server may read a slightly later request first, so evidence must follow the confirmation by the forwarding bound. */
+    private void awaitReadEvidence() {
+        long nowNanos = connection.client.clock.getNanos();
+        long evidenceStartNanos = isConfirmed() ? confirmedNanos + SendAuthority.FORWARDING_BOUND_NANOS : nowNanos;
+        if (connection.getEvidence().hasServerReadUntil(evidenceStartNanos)) {
+            boundArrivalAfterReset(nowNanos, nowNanos);
+        } else if (!connection.client.isClosed()) {
+            awaitingEvidence = true;
+            connection.client.getUnreadRequests(connection.pool.rules).addRequest(this, evidenceStartNanos);
+        }
+    }
+}

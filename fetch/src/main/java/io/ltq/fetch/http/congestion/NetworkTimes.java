@@ -1,0 +1,28 @@
+package io.ltq.fetch.http.congestion;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** The time scales by which the HTTP client judges servers and paths. See journal/http-evidence.md. */
+public final class NetworkTimes {
+    /** How often whatever waits for evidence is examined. */
+    public static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
+
+    /** The delay of a working path, in each direction. It may count toward a timeout, so that a busy connection needs no probe. */
+    public static final long TRANSIT_NANOS = MILLISECONDS.toNanos(200);
+
+    /** A response or a wait in a queue that takes this long is late; a burst does not cause that. */
+    public static final long LATE_NANOS = SECONDS.toNanos(1);
+
+    /** Evidence that something works expires after this long, and a step without progress is started again. */
+    public static final long SILENCE_NANOS = SECONDS.toNanos(3);
+
+    /** The most by which congestion or missing evidence postpones a timeout. */
+    public static final long GRACE_NANOS = SECONDS.toNanos(15);
+
+    /** Bounds the memory and the connections for a server that never reacts. */
+    public static final long RETENTION_NANOS = MINUTES.toNanos(2);
+
+    private NetworkTimes() {}
+}
