@@ -41,9 +41,9 @@ public record CacheDirectives(
             int ageSeconds) {
         static Fields of(ResponseHead head) {
             return new Fields(
-                    head.getRawField(Field.CACHE_CONTROL),
-                    head.getRawField(Field.VARY),
-                    head.getRawField(Field.WAC_ALLOW),
+                    head.getField(Field.CACHE_CONTROL),
+                    head.getField(Field.VARY),
+                    head.getField(Field.WAC_ALLOW),
                     Math.max(0, head.getNumber(Field.AGE)));
         }
 

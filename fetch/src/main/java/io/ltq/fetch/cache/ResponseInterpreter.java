@@ -69,7 +69,7 @@ public final class ResponseInterpreter {
                 new Metadata(
                         head.getStatus(),
                         getContentType(head),
-                        head.getRawField(Field.ETAG),
+                        head.getField(Field.ETAG),
                         CacheDirectives.Fields.of(head),
                         request.sentAtNanos()));
     }
@@ -79,7 +79,7 @@ public final class ResponseInterpreter {
         int status = head.getStatus();
         CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
         if (status == 304 && revalidated != null && revalidated.result() instanceof FetchResult.Fetched stored) {
-            CharSequence entityTag = head.getRawField(Field.ETAG);
+            CharSequence entityTag = head.getField(Field.ETAG);
             Metadata metadata = new Metadata(
                     revalidated.status(),
                     stored.contentType(),
@@ -191,7 +191,7 @@ public final class ResponseInterpreter {
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
     private String getContentType(ResponseHead head) {
-        CharSequence value = requireNonNullElse(head.getRawField(Field.CONTENT_TYPE), "application/octet-stream");
+        CharSequence value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
         return AsciiString.contentEquals(value, lastRdfContentType)
                 ? lastRdfContentType
                 : value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH))

@@ -101,10 +101,6 @@ public final class ResponseHead {
         return values[field.ordinal()];
     }
 
-    public @Nullable CharSequence getRawField(Field field) {
-        return getField(field);
-    }
-
     /** Returns the status code in {@code bytes[start, end)}, or -1 unless those are three digits. */
     static int parseStatus(byte[] bytes, int start, int end) {
         int status = end - start == 3 ? 0 : -1;
