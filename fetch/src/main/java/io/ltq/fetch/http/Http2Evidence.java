@@ -19,6 +19,9 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private long pingSentNanos;
     private int lastStreamIdBeforePing;
+    /** The last request that the server's kernel is known to have acknowledged. */
+    private int acknowledgedStreamId;
+
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
 
     Http2Evidence(Connection connection, Runnable pingWriter) {
@@ -64,10 +67,15 @@ final class Http2Evidence extends ConnectionEvidence {
         if (isReactionDue() || !hasUnconfirmedRequest(nowNanos - TRANSIT_NANOS)) {
             return;
         }
-        if (hasUnconfirmedRequest(nowNanos - FORWARDING_BOUND_NANOS) || !isAcknowledgedByHost()) {
+        if (hasUnconfirmedRequest(nowNanos - FORWARDING_BOUND_NANOS)) {
             sendPing(nowNanos);
-        } else {
-            unconfirmed.forEach(transfer -> transfer.recordHostAcknowledgement(nowNanos));
+        } else if (unconfirmed.getLast().streamId > acknowledgedStreamId) {
+            if (isAcknowledgedByHost()) {
+                acknowledgedStreamId = unconfirmed.getLast().streamId;
+                unconfirmed.forEach(transfer -> transfer.recordHostAcknowledgement(nowNanos));
+            } else {
+                sendPing(nowNanos);
+            }
         }
     }
 
