@@ -12,7 +12,6 @@ import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldSettings;
-import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.harness.FaultRun;
 import io.ltq.system.harness.OpenLoopLoad;
@@ -59,12 +58,28 @@ class HotPodTest {
             // Unlike the rounds below, these verify the manifest and the replay of every query.
             PromiseAssertions.assertComplete(runVerifiedQueries(deployment, 120, 1_000));
             PromiseAssertions.assertComplete(runVerifiedQueries(deployment, 1_000, 3_000));
-            // The round at 400 only warms up the JVMs.
-            for (int rate : List.of(120, 400, 1_000)) {
-                Conditions.waitUntil(
-                        rate + " queries per second are accepted and none is refused",
-                        () -> runRound(deployment, rate));
-            }
+            assertServedWithoutRefusal(runRound(deployment, 120), 120);
+            // The only round that may be refused in part: it brings the JVMs from 120 queries per second to 1,000.
+            runRound(deployment, 1_000);
+            assertServedWithoutRefusal(runRound(deployment, 400), 400);
+            assertServedWithoutRefusal(runRound(deployment, 1_000), 1_000);
+        }
+    }
+
+    @Test
+    void labelsAnonymousCopiesOfACelebrityOnAnUndeclaredOrigin() throws Exception {
+        try (Deployment deployment = Deployment.startWithUndeclaredOrigins(directory, 3, FaultRun.WORLD)) {
+            // The verifier requires anonymous_copy and a partial label wherever a user got an anonymous response.
+            runVerifiedQueries(deployment, 120, 1_000);
+            List<QueryRecord> records =
+                    offerCelebrityQueries(deployment, OFFERED_RATE_FACTOR * 120, ROUND_SECONDS * 120, 1);
+
+            PromiseAssertions.assertPromisesKept(deployment, records);
+            assertServedWithoutRefusal(records, 120);
+            assertThat(sumReasons(records)).containsOnlyKeys(Reason.ANONYMOUS_COPY);
+            assertThat(records.stream().map(record -> record.rowMillis().length).distinct())
+                    .as("the row counts")
+                    .containsExactly(CELEBRITY_POST_COUNT);
         }
     }
 
@@ -74,13 +89,9 @@ class HotPodTest {
                 Deployment.start(directory, 3, WorldSettings.of(Variant.HEALTHY, Variant.PRIVATE_CELEBRITY))) {
             List<QueryRecord> records = runVerifiedQueries(deployment, 30, 600);
 
-            Map<Reason, Integer> reasonCounts = new EnumMap<>(Reason.class);
-            records.forEach(record -> PromiseAssertions.getEnd(record)
-                    .reasons()
-                    .forEach((reason, count) -> reasonCounts.merge(reason, count, Integer::sum)));
             SimulatorReport.WatchedPod celebrity =
                     deployment.simulator().getReport().watchedPods().get(World.CELEBRITY_POD);
-            assertThat(reasonCounts).containsOnlyKeys(Reason.POD_RATE_LIMIT);
+            assertThat(sumReasons(records)).containsOnlyKeys(Reason.POD_RATE_LIMIT);
             assertThat(celebrity.maxWindowCount()).isBetween(7, 10);
             // Serving whole queries in their order of arrival would give five requests to each user served.
             assertThat((double) celebrity.requestCount()
@@ -99,11 +110,8 @@ class HotPodTest {
         }
     }
 
-    /**
-     * Asserts that every accepted query reads the celebrity. Returns whether all queries were accepted, at
-     * {@code minRate} per second or more. If not, the round was a warm-up: cold clients reach less than half of 1,000.
-     */
-    private static boolean runRound(Deployment deployment, int minRate) throws Exception {
+    /** Asserts that every accepted query reads the celebrity, and returns the refused ones too. */
+    private static List<QueryRecord> runRound(Deployment deployment, int minRate) throws Exception {
         List<QueryRecord> records = offerCelebrityQueries(
                 deployment, OFFERED_RATE_FACTOR * minRate, ROUND_SECONDS * minRate, SAMPLE_INTERVAL);
         List<QueryRecord> accepted = PromiseAssertions.requireAcceptedQueries(records);
@@ -117,17 +125,31 @@ class HotPodTest {
         PromiseAssertions.assertPromisesKept(
                 deployment,
                 accepted.stream().filter(record -> record.manifest() != null).toList());
-        long lastAcceptanceMillis = accepted.stream()
+        return records;
+    }
+
+    /** A round is judged once and never repeated, so a single refusal fails the test. */
+    private static void assertServedWithoutRefusal(List<QueryRecord> records, int minRate) {
+        assertThat(records.stream().filter(QueryRecord::wasRefusedAsBusy).count())
+                .as("the queries refused among %d at %d per second", records.size(), minRate)
+                .isZero();
+        long lastAcceptanceMillis = records.stream()
                 .mapToLong(record -> record.submission().scheduledEpochMillis()
                         + record.events().get(0).millis())
                 .max()
                 .orElseThrow();
-        double acceptedRate = 1_000.0
-                * accepted.size()
-                / (double) (lastAcceptanceMillis - records.get(0).submission().scheduledEpochMillis());
-        System.out.printf(
-                "%d of %d queries were accepted, %.0f per second%n", accepted.size(), records.size(), acceptedRate);
-        return accepted.size() == records.size() && acceptedRate >= minRate;
+        long elapsedMillis = lastAcceptanceMillis - records.get(0).submission().scheduledEpochMillis();
+        assertThat(1_000.0 * records.size() / (double) elapsedMillis)
+                .as("the queries accepted per second")
+                .isGreaterThanOrEqualTo(minRate);
+    }
+
+    private static Map<Reason, Integer> sumReasons(List<QueryRecord> records) {
+        Map<Reason, Integer> reasonCounts = new EnumMap<>(Reason.class);
+        records.forEach(record -> PromiseAssertions.getEnd(record)
+                .reasons()
+                .forEach((reason, count) -> reasonCounts.merge(reason, count, Integer::sum)));
+        return reasonCounts;
     }
 
     private static void assertCelebrityRead(QueryRecord record) {
