@@ -132,7 +132,7 @@ public final class ReferenceEngine {
         Response response = world.getResponse(document, workloadQuery.viewer(), START_EPOCH_MILLIS);
         ObjectNode entry = Json.MAPPER.createObjectNode().put("url", url);
         if (world.getHealth(PodContent.getPod(document), START_EPOCH_MILLIS) != PodHealth.WORKING) {
-            entry.put("outcome", "failed").put("reason", "timeout");
+            entry.put("outcome", "failed").put("reason", "timeout").put("detail", "no response in 3 s");
         } else if (response.getStatus() == 200) {
             documents.addDocument(url, response.getContentType(), response.copyBody());
             entry.put("outcome", "read")

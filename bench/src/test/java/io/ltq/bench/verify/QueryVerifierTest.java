@@ -112,6 +112,10 @@ class QueryVerifierTest {
                         Check.LABEL,
                         record -> getEnd(record).put("status", "complete")),
                 createDefect(
+                        "failure without a detail",
+                        Check.LABEL,
+                        record -> findEntry(record, hasOutcome("failed")).remove("detail")),
+                createDefect(
                         "wrong count",
                         Check.LABEL,
                         record -> getEnd(record).withObject("/counts").put("read", 1)),
@@ -120,7 +124,8 @@ class QueryVerifierTest {
                         Check.OUTCOME,
                         record -> findEntry(record, hasOutcome("read"))
                                 .put("outcome", "failed")
-                                .put("reason", "timeout")),
+                                .put("reason", "timeout")
+                                .put("detail", "no response in 3 s")),
                 createDefect(
                         "readable document listed as denied",
                         Check.OUTCOME,

@@ -116,7 +116,8 @@ public final class DocumentTable {
     /** Sets the outcome of {@code document}. A redirect that closes a loop or makes a chain too long is a failure. */
     public void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
         if (outcome instanceof DocumentOutcome.Redirected redirect && !addRedirect(document, redirect.location())) {
-            settleDocument(document, DocumentOutcome.ofReason(Reason.TOO_MANY_REDIRECTS), triples);
+            String detail = "The redirect closes a loop or makes a chain of more than " + MAX_REDIRECTS + " redirects";
+            settleDocument(document, DocumentOutcome.ofFailure(Reason.TOO_MANY_REDIRECTS, detail), triples);
             return;
         }
         if (outcome instanceof DocumentOutcome.Read read) {
