@@ -58,7 +58,8 @@ final class EntryVerifier implements DocumentSource {
         manifest.documents().stream().filter(AnswerVerifier::hasRequiredFields).forEach(entry -> {
             if (!isOutcomePossible(entry, manifest.documents().size())) {
                 collector.addViolation(Check.OUTCOME, "the pods gave no cause for " + entry);
-            } else if (entry.outcome() == Outcome.FAILED && (entry.detail() == null || entry.detail().isBlank())) {
+            } else if (entry.outcome() == Outcome.FAILED
+                    && (entry.detail() == null || entry.detail().isBlank())) {
                 collector.addViolation(Check.LABEL, "the failure has no detail in " + entry);
             } else if (entry.outcome() == Outcome.READ) {
                 checkFreshness(entry, collector);
