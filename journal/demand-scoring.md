@@ -31,3 +31,17 @@ asked for the 21st instead.
 `dated-containers` has its own documents, so that no byte of the reference world changes. Its containers have 40 members, which `query`
 can read within the timeout at 10 requests a second. As in the reference world, 3% of the links are denied and 1% dangle, so
 leaders fail. `few-reactions` lowers the probability of a reaction from 0.84 to 0.01.
+
+## First comparison
+
+Two nodes on one busy machine, the same arrivals and viewers under both rules, every answer recorded. URL counts include speculation.
+
+| World, with `healthy` | Queries | URLs under `query` | Under `demand` | Equal rows |
+| --- | --- | --- | --- | --- |
+| Reference | 70 | 11,837 | 1,381 | 70 |
+| `dated-containers` | 65 | 5,121 | 278 | 60; in the other five, `query` ended at its deadline |
+| `few-reactions` | 189 | 831 | 730 | 189 |
+
+A `top_20` query had 159 speculative URLs on average, and a `newest_20` query 7. With few reactions, at 10 queries a second, the engine used
+2.23 and 2.11 cores under `query` and 2.25 twice under `demand`, in alternating runs. That is mostly fixed cost, so it shows only that the guards
+cost about what their 12% of requests save. Runs of `demand` verified in all three worlds, and under `live-edits` with `broken-bodies`.
