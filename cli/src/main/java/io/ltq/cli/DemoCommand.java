@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -75,8 +76,10 @@ final class DemoCommand implements Callable<Integer> {
                     CLUSTER_SIZE,
                     1,
                     basePort == null ? ClusterLayout.findFreeBasePort(CLUSTER_SIZE) : basePort);
-            LocalCluster cluster = new LocalCluster(
-                    layout, NODE_JVM_OPTIONS, simulator.getEngineSettings().toArguments());
+            List<String> nodeArguments =
+                    new ArrayList<>(simulator.getEngineSettings().toArguments());
+            nodeArguments.add("--warm-up=0s");
+            LocalCluster cluster = new LocalCluster(layout, NODE_JVM_OPTIONS, nodeArguments);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 cluster.killProcesses();
                 FileUtils.deleteQuietly(directory.toFile());

@@ -30,6 +30,7 @@ import io.ltq.server.idempotency.KeyRegistry;
 import io.ltq.server.operator.HealthEndpoints;
 import io.ltq.server.operator.NodeLoad;
 import io.ltq.server.operator.OperatorEndpoints;
+import io.ltq.server.warmup.WarmUp;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -117,10 +118,16 @@ final class Node implements AutoCloseable {
         EngineConfig engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());
         engine = new QueryEngine(engineConfig, fetcher, time, this::selectEventLoop, parsers);
 
-        LOG.info(
-                "Joining the cluster: node_id={} coordinators={}", config.self().nodeId(), config.coordinators());
-        CompletableFuture<Void> joined = membership.joinCluster(podFetcher::stopUnauthorizedSends);
-        CompletableFuture<Void> warmedUp = warmUpEngine(engine, parsers);
+        CompletableFuture<Void> warmedUp = CompletableFuture.runAsync(
+                () -> warmUp(new WarmUp(fetchConfig, peerConfig, networkLoops, queryLoops, parsers)), historyDecoders);
+        CompletableFuture<Void> joined = warmedUp.thenCompose(unused -> {
+            LOG.info(
+                    "Joining the cluster: node_id={} coordinators={}",
+                    config.self().nodeId(),
+                    config.coordinators());
+            return membership.joinCluster(podFetcher::stopUnauthorizedSends);
+        });
+        CompletableFuture<Void> initialized = initializeEngine(engine, parsers);
         CuratorFramework curator = resources.addResource(coordinators.createCurator());
         awaitConnection(curator);
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
@@ -149,7 +156,10 @@ final class Node implements AutoCloseable {
                 metrics.getRegistry()));
         bindMetrics(metrics, fetcher, localQueries);
 
-        awaitStartup(CompletableFuture.allOf(joined, warmedUp));
+        awaitStartup(CompletableFuture.allOf(joined, initialized));
+        if (!options.warmUpDuration.isZero() && logStore.isReady()) {
+            WarmUp.writeLog(logStore);
+        }
         startApi(metrics.getRegistry(), fetcher);
         loadSource = () -> readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
         LOG.info(
@@ -264,8 +274,22 @@ final class Node implements AutoCloseable {
                 podFetcher.getHottestPods(OperatorEndpoints.HOTTEST_POD_COUNT));
     }
 
+    /** A failure only leaves the node cold. */
+    private void warmUp(WarmUp warmUp) {
+        Duration duration = config.options().warmUpDuration;
+        try {
+            if (!duration.isZero()) {
+                LOG.info("Warmed up: documents_read={}", warmUp.runQueries(duration));
+            }
+        } catch (IOException | RuntimeException exception) {
+            LOG.warn("The warm-up failed", exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     /** Initializes Jena and Jackson, which would otherwise delay the first queries by about a second. Nothing is fetched. */
-    private static CompletableFuture<Void> warmUpEngine(QueryEngine engine, Executor executor) {
+    private static CompletableFuture<Void> initializeEngine(QueryEngine engine, Executor executor) {
         String request = "{\"query\":\"SELECT * { <https://pod.invalid/> ?p ?o FILTER(?o > 0) } ORDER BY ?o\"}";
         return CompletableFuture.runAsync(
                 () -> engine.prepareQuery(JsonBodies.decodeObject(request, QueryRequest.class)), executor);

@@ -91,6 +91,14 @@ public final class NodeOptions {
     Duration drainTimeout = Duration.ofSeconds(15);
 
     @Option(
+            names = "--warm-up",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description =
+                    "How long a node runs generated queries before it joins, so that its first real ones are fast (default: 8s).")
+    Duration warmUpDuration = Duration.ofSeconds(8);
+
+    @Option(
             names = "--target-utilization",
             paramLabel = "SHARE",
             description = "The share of the CPU that admitted queries may use on average (default: 1).")

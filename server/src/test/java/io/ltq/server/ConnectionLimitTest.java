@@ -74,7 +74,7 @@ class ConnectionLimitTest {
         }
 
         await().until(() -> countOpenSockets() < MAX_CONNECTION_COUNT);
-        assertThat(isOpen(sockets.get(sockets.size() - 1))).isTrue();
+        assertThat(isOpen(sockets.get(0))).isFalse();
         assertServesQueries(node, stream);
     }
 

@@ -64,6 +64,7 @@ class NodeTest {
         List<String> arguments = new ArrayList<>(options.toArguments());
         arguments.addAll(List.of(
                 "--node-id=only",
+                "--warm-up=0s",
                 "--data-dir=" + directory.resolve("node"),
                 "--port=" + TestPorts.reserveRange(),
                 "--coordinators=" + coordinator.getConnectString(),

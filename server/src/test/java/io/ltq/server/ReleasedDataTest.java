@@ -41,6 +41,7 @@ class ReleasedDataTest {
         coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
         NodeConfig config = CommandLine.populateCommand(
                         new NodeCommand(),
+                        "--warm-up=0s",
                         "--node-id=only",
                         "--data-dir=" + directory.resolve("node"),
                         "--port=" + TestPorts.reserveRange(),

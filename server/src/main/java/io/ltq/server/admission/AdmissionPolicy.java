@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.server.admission.LoadReport.Load;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ final class AdmissionPolicy {
     static final double MAX_DELAY_SECONDS = 0.3;
 
     /** The bucket of a single node, in windows. The arrivals at many nodes vary less in sum, so each needs less. */
-    private static final double SINGLE_NODE_BURST = 1.6;
+    private static final double SINGLE_NODE_BURST = 1.5;
 
     private static final double MIN_BURST = 0.4;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
@@ -73,14 +74,14 @@ final class AdmissionPolicy {
             this.isBackground = isBackground;
         }
 
-        /** A node whose queues are longer than the others' refills more slowly, so its new queries move to peers. */
         private void refillTokens(double seconds) {
-            double speed = (WorkWindow.TARGET_DELAY_SECONDS + cluster.delaySeconds())
-                    / (WorkWindow.TARGET_DELAY_SECONDS + sample.delaySeconds());
+            double speed = getRelativeSpeed();
             double unusedWork =
                     Math.max(0, window.getSize() - cluster.getLoad(isBackground).work());
             takenWork = Math.max(
-                    0, Math.min(takenWork, 2 * getBurstWork()) - speed * speed * unusedWork * seconds / REFILL_SECONDS);
+                    0,
+                    Math.min(takenWork, 2 * getBurstWork())
+                            - Math.min(2, speed * speed) * unusedWork * seconds / REFILL_SECONDS);
         }
 
         private void checkProgress() {
@@ -102,7 +103,7 @@ final class AdmissionPolicy {
         }
 
         private double getPressure() {
-            return isOverloaded() ? 1 : Math.min(1, takenWork / getBurstWork());
+            return isOverloaded() ? 1 : Math.min(1, takenWork / getBurstWork() / Math.min(1, getRelativeSpeed()));
         }
 
         private @Nullable Refusal findRefusal() {
@@ -204,6 +205,7 @@ final class AdmissionPolicy {
         }
         background.takenWork += ticket.isVeryLarge() ? 0 : (double) ticket.getExpectedWork();
         computationSeconds += ticket.expectedCost.computationSeconds() / queryLoopCount;
+        addTemplate(submission, ticket.template);
         ticket.template.recordStartedQuery();
         inFlight.addTicket(ticket);
         return ticket;
@@ -321,6 +323,12 @@ final class AdmissionPolicy {
         return ticket.isBackground ? background : foreground;
     }
 
+    /** A node whose queues are longer than the others' gets fewer tokens, so its new queries move to peers. */
+    private double getRelativeSpeed() {
+        return (WorkWindow.TARGET_DELAY_SECONDS + cluster.delaySeconds())
+                / (WorkWindow.TARGET_DELAY_SECONDS + sample.delaySeconds());
+    }
+
     private double getBurstWork() {
         return window.getSize() * Math.max(MIN_BURST, SINGLE_NODE_BURST / Math.sqrt(nodeCount));
     }
@@ -329,7 +337,9 @@ final class AdmissionPolicy {
         return (double) work >= MAX_BACKLOG_WINDOWS * window.getSize();
     }
 
+    /** Stores no template, since that would keep {@link #addTemplate} from giving a better first estimate. */
     private QueryTemplate getTemplate(Submission submission) {
-        return templates.get(submission.templateHash(), hash -> new QueryTemplate(1, 1));
+        return Objects.requireNonNullElseGet(
+                templates.getIfPresent(submission.templateHash()), () -> new QueryTemplate(1, 1));
     }
 }

@@ -36,7 +36,7 @@ public final class JsonBodies {
 
     private JsonBodies() {}
 
-    static Buffer encodeLine(Object value) {
+    public static Buffer encodeLine(Object value) {
         return Buffer.buffer(Json.encodeValue(value)).appendString("\n");
     }
 

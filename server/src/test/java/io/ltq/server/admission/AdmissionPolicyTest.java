@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -281,6 +282,15 @@ class AdmissionPolicyTest {
         template.recordStoppedQuery("bob", new QueryUsage(100, 0, 0, 0), true);
 
         assertThat(template.predictCost("carol").work()).isEqualTo(9_000 + QueryUsage.OVERHEAD_WORK);
+    }
+
+    @Test
+    void keepsATemplateUnknownWhileItOnlyLooksForAPeer() {
+        Submission submission = createSubmission("alice");
+
+        policy.selectPeer(submission, List.of(policy.createReport()), report -> report, new SplittableRandom(1));
+
+        assertThat(policy.containsTemplate(submission)).isFalse();
     }
 
     @Test
