@@ -151,6 +151,17 @@ class GuardScopeTest {
                 "like3");
     }
 
+    /** The {@code query} rule does not go on from ?like to the inner ?post, but reads linz2 as a like of linz. */
+    @Test
+    void subqueryThatReusesNameOnItsChainDisablesGuards() {
+        fixture.getWeb().putTurtle("linz", "<linz> :in 'Linz' ; :like <linz2> .");
+        fixture.getWeb().putTurtle("like1", "<like1> :by <ann> ; :quotes <linz2> .");
+        fixture.getWeb().putTurtle("linz2", "<linz2> :score 7 .");
+        String query = "SELECT * { " + POSTS + "?post :like ?like . ?like :by ?fan { SELECT ?like ?score { ?like :quotes ?post . ?post :score ?score } } }";
+
+        assertReadsBeyondPosts(query, 1, "like1", "like2", "linz2");
+    }
+
     /** Without like3, graz would have the first row. */
     @Test
     void outerConditionDoesNotCrossSubqueryLimit() {

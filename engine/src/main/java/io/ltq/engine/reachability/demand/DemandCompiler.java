@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the guards of a query: {@link ScopeAnalysis} finds the necessary conditions of each pattern,
- * {@link GuardBuilder} applies them to the chains, and {@link GuardWriter} writes the result. The engine evaluates
+ * {@link GuardBuilder} applies them to the {@link ChainSet}, and {@link GuardWriter} writes the result. The engine evaluates
  * that SPARQL with its ordinary operators. A query that allows no safe guard, or is too large, follows every link.
  */
 public final class DemandCompiler {

@@ -3,18 +3,14 @@ package io.ltq.engine.reachability.demand;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.reachability.DocumentScope;
-import java.util.ArrayDeque;
+import io.ltq.engine.reachability.demand.ChainSet.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
@@ -23,8 +19,8 @@ import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enumerates the chains of the {@code query} rule, and derives the guards of their links from the conjunctions of the
- * pattern to which each chain continues.
+ * Derives the guards of the links of each chain from the conjunctions of the
+ * pattern to which it continues.
  *
  * <p>Invariant: a guard needs only the documents of seeds, of earlier links of its chain, and of a conjunction's outer
  * conditions. So no guard waits for a document that it holds back.
@@ -33,18 +29,11 @@ final class GuardBuilder {
     private static final int MAX_DERIVED_GUARDS = 5_000;
     private static final int MAX_GUARDS = 64;
 
-    /** The use of a pattern, or of a graph name, that leads from {@code source} to {@code target}. */
-    private record Step(int pattern, Node source, Node target, boolean isInverse) {}
-
     private final ScopeAnalysis analysis;
     private final ConditionTable table;
     private final Set<Node> seeds;
-    private final Map<Node, List<Step>> stepsBySource = new LinkedHashMap<>();
+    private final ChainSet chains;
     private final Map<Step, Step> innerStepsByStep = new HashMap<>();
-    /** The terms to which the patterns of a conjunction lead from a seed, subject to object. */
-    private final Map<Conjunction, Set<Node>> anchorsByConjunction = new HashMap<>();
-
-    private final Set<Node> reachedTerms;
     private final List<Guard> guards = new ArrayList<>();
     private int derivedGuardCount;
 
@@ -52,16 +41,7 @@ final class GuardBuilder {
         this.analysis = analysis;
         this.table = analysis.getTable();
         this.seeds = seeds;
-        for (int id : analysis.getConjunctions().keySet()) {
-            if (table.getCondition(id) instanceof Condition.Pattern pattern) {
-                addStep(new Step(id, pattern.getSubject(), pattern.getObject(), false));
-                addStep(new Step(id, pattern.getObject(), pattern.getSubject(), true));
-            } else if (table.getCondition(id) instanceof Condition.GraphName graph
-                    && graph.name().isVariable()) {
-                addStep(new Step(id, graph.name(), graph.name(), false));
-            }
-        }
-        reachedTerms = findReachedTerms(analysis.getSeedVariables(), step -> true);
+        this.chains = new ChainSet(analysis, seeds);
     }
 
     /** Returns guards of which none covers another, or throws {@link UnguardableException}. */
@@ -69,55 +49,30 @@ final class GuardBuilder {
         GuardBuilder builder = new GuardBuilder(analysis, seeds);
         analysis.getConjunctions()
                 .forEach((id, conjunctions) ->
-                        conjunctions.forEach(conjunction -> builder.requireConnected(id, conjunction)));
-        for (Node source : builder.stepsBySource.keySet()) {
-            if (seeds.contains(source) || analysis.getSeedVariables().contains(source)) {
-                builder.extendChain(new ArrayList<>(), source);
-            }
+                        conjunctions.forEach(conjunction -> builder.requireCovered(id, conjunction)));
+        for (List<Step> chain : builder.chains.getChains()) {
+            requireNonNull(analysis.getConjunctions().get(ChainSet.getLastStep(chain).pattern()))
+                    .forEach(conjunction -> builder.addGuards(chain, conjunction));
         }
         UnguardableException.requireAtMost(builder.guards.size(), MAX_GUARDS, "link queries");
         return builder.guards;
-    }
-
-    private void addStep(Step step) {
-        stepsBySource
-                .computeIfAbsent(step.source(), unused -> new ArrayList<>())
-                .add(step);
-    }
-
-    /** Returns the seeds, and the variables that the steps in {@code isUsable} connect to them or to {@code starts}. */
-    private Set<Node> findReachedTerms(Set<Var> starts, Predicate<Step> isUsable) {
-        Set<Node> terms =
-                stepsBySource.keySet().stream().filter(seeds::contains).collect(Collectors.toSet());
-        terms.addAll(starts);
-        Deque<Node> stack = new ArrayDeque<>(terms);
-        while (!stack.isEmpty()) {
-            for (Step step : stepsBySource.getOrDefault(stack.pop(), List.of())) {
-                if (isUsable.test(step) && step.target().isVariable() && terms.add(step.target())) {
-                    stack.push(step.target());
-                }
-            }
-        }
-        return terms;
     }
 
     /**
      * Unless a chain within the solutions themselves leads to a pattern, it can match in any document that {@code query}
      * reads, so none may be held back.
      */
-    private void requireConnected(int id, Conjunction conjunction) {
-        Set<Node> terms = findConnectedTerms(conjunction, step -> true);
+    private void requireCovered(int id, Conjunction conjunction) {
+        ChainSet.Coverage coverage = chains.getCoverage(conjunction);
         Condition condition = table.getCondition(id);
         if (condition instanceof Condition.Pattern pattern) {
             Node graph = pattern.graph();
-            if (!terms.contains(pattern.getSubject())
-                    && !terms.contains(pattern.getObject())
-                    && (graph == null || (graph.isVariable() && !terms.contains(graph)))) {
+            if (!coverage.patterns().get(id) && (graph == null || (graph.isVariable() && !coverage.terms().contains(graph)))) {
                 throw new UnguardableException("a triple pattern is not connected to a seed in its own scope");
             }
         } else if (condition instanceof Condition.GraphName graph
                 && (graph.name().isVariable()
-                        ? graph.matchesEmptyGraph() && !terms.contains(graph.name())
+                        ? graph.matchesEmptyGraph() && !coverage.patterns().get(id)
                         : !isSeedDocument(graph.name()))) {
             throw new UnguardableException("a graph name is not connected to a seed");
         }
@@ -125,21 +80,6 @@ final class GuardBuilder {
 
     private boolean isSeedDocument(Node name) {
         return seeds.stream().anyMatch(seed -> name.getURI().equals(DocumentScope.findDocumentUrl(seed.getURI())));
-    }
-
-    private void extendChain(List<Step> chain, Node end) {
-        for (Step step : stepsBySource.getOrDefault(end, List.of())) {
-            if (chain.stream().noneMatch(earlier -> earlier.pattern() == step.pattern())) {
-                chain.add(step);
-                requireNonNull(analysis.getConjunctions().get(step.pattern()))
-                        .forEach(conjunction -> addGuards(chain, conjunction));
-                if (step.target().isVariable()
-                        && chain.stream().noneMatch(earlier -> earlier.source().equals(step.target()))) {
-                    extendChain(chain, step.target());
-                }
-                chain.remove(chain.size() - 1);
-            }
-        }
     }
 
     /** Adds a guard for every link that {@code chain} needs to match its last pattern within {@code conjunction}. */
@@ -162,28 +102,15 @@ final class GuardBuilder {
 
     /** The {@code query} rule joins patterns by variable name alone, so a chain may lead in from another scope. */
     private Conjunction selectUsableConditions(List<Step> chain, Conjunction conjunction) {
-        BitSet conditions = conjunction.collectConditions();
-        Set<Node> anchors = anchorsByConjunction.computeIfAbsent(
-                conjunction, unused -> findConnectedTerms(conjunction, step -> !step.isInverse()));
-        if (anchors.contains(chain.get(0).source())
-                && chain.stream().allMatch(step -> conditions.get(step.pattern()))) {
+        ChainSet.Coverage coverage = chains.getCoverage(conjunction);
+        if (coverage.chains().contains(chain)) {
             return conjunction;
         }
-        // Such a chain may be the one that finds the triples of the outer conditions. And if the solutions reach its
-        // end
-        // only backwards, they may need every document of this chain, whatever its other variables are bound to.
-        return anchors.contains(chain.get(chain.size() - 1).source())
-                ? Conjunction.EMPTY.withLocal(conditions)
+        // Such a chain may be the one that finds the triples of the outer conditions. If the solutions reach its end
+        // only backwards, they may need all of its documents, whatever its other variables are bound to.
+        return coverage.forwardTerms().contains(ChainSet.getLastStep(chain).source())
+                ? Conjunction.EMPTY.withLocal(conjunction.collectConditions())
                 : Conjunction.EMPTY;
-    }
-
-    /** Returns the terms that the steps in {@code isUsable} reach from a seed through {@code conjunction} alone. */
-    private Set<Node> findConnectedTerms(Conjunction conjunction, Predicate<Step> isUsable) {
-        BitSet conditions = conjunction.collectConditions();
-        Set<Var> starts = table.collectVariables(
-                ConditionTable.selectIds(conditions, id -> table.getCondition(id) instanceof Condition.Values));
-        starts.retainAll(analysis.getSeedVariables());
-        return findReachedTerms(starts, isUsable.and(step -> conditions.get(step.pattern())));
     }
 
     private Step createInnerStep(Step step, Condition.Pattern pattern) {
@@ -211,7 +138,7 @@ final class GuardBuilder {
         Set<Var> variables = table.collectVariables(conditions);
         conditions.or(ConditionTable.selectIds(
                 candidates, id -> table.isFilter(id) && variables.containsAll(table.getVariables(id))));
-        Step lastStep = chain.get(chain.size() - 1);
+        Step lastStep = ChainSet.getLastStep(chain);
         return new Guard((Var) lastStep.target(), conditions, findListing(lastStep, candidates, variables));
     }
 
@@ -222,7 +149,7 @@ final class GuardBuilder {
         return PathShapes.isForwardStep(pattern.triple())
                 && (seeds.contains(subject)
                         || chain.stream().anyMatch(step -> step.source().equals(subject)))
-                && (graph == null || !graph.isVariable() || !reachedTerms.contains(graph));
+                && (graph == null || !graph.isVariable() || !chains.isReached(graph));
     }
 
     /** Returns the filtered properties of the target of {@code step}, with their filters, or null if it has none. */

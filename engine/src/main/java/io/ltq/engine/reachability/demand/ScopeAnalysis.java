@@ -105,6 +105,10 @@ final class ScopeAnalysis {
         return seedVariables;
     }
 
+    Node getOriginalName(Node node) {
+        return rootScope.getOriginalName(node);
+    }
+
     Var createVariable(String stem) {
         return rootScope.createVariable(stem);
     }

@@ -21,6 +21,7 @@ final class VariableScope {
     static final Var LINK_THRESHOLD = Var.alloc("linkThreshold");
 
     private final Set<Var> takenNames;
+    private final Map<Node, Node> originalNames;
     private final Map<Var, Var> localNames = new HashMap<>();
     private final @Nullable VariableScope parent;
     private final Collection<Var> sharedVariables;
@@ -31,6 +32,7 @@ final class VariableScope {
 
     private VariableScope(Set<Var> takenNames, @Nullable VariableScope parent, Collection<Var> sharedVariables) {
         this.takenNames = takenNames;
+        this.originalNames = parent == null ? new HashMap<>() : parent.originalNames;
         this.parent = parent;
         this.sharedVariables = sharedVariables;
     }
@@ -44,8 +46,16 @@ final class VariableScope {
         if (parent != null && sharedVariables.contains(variable)) {
             return parent.renameVariable(variable);
         }
-        return localNames.computeIfAbsent(
-                variable, unused -> createVariable(variable.isNamedVar() ? variable.getVarName() : "node"));
+        return localNames.computeIfAbsent(variable, unused -> {
+            Var renamed = createVariable(variable.isNamedVar() ? variable.getVarName() : "node");
+            originalNames.put(renamed, variable);
+            return renamed;
+        });
+    }
+
+    /** Returns the variable of the query text that was renamed to {@code node}, or else {@code node}. */
+    Node getOriginalName(Node node) {
+        return originalNames.getOrDefault(node, node);
     }
 
     Node renameNode(Node node) {
