@@ -157,7 +157,8 @@ class GuardScopeTest {
         fixture.getWeb().putTurtle("linz", "<linz> :in 'Linz' ; :like <linz2> .");
         fixture.getWeb().putTurtle("like1", "<like1> :by <ann> ; :quotes <linz2> .");
         fixture.getWeb().putTurtle("linz2", "<linz2> :score 7 .");
-        String query = "SELECT * { " + POSTS + "?post :like ?like . ?like :by ?fan { SELECT ?like ?score { ?like :quotes ?post . ?post :score ?score } } }";
+        String query = "SELECT * { " + POSTS
+                + "?post :like ?like . ?like :by ?fan { SELECT ?like ?score { ?like :quotes ?post . ?post :score ?score } } }";
 
         assertReadsBeyondPosts(query, 1, "like1", "like2", "linz2");
     }

@@ -46,7 +46,8 @@ final class ChainSet {
             if (table.getCondition(id) instanceof Condition.Pattern pattern) {
                 addStep(new Step(id, pattern.getSubject(), pattern.getObject(), false));
                 addStep(new Step(id, pattern.getObject(), pattern.getSubject(), true));
-            } else if (table.getCondition(id) instanceof Condition.GraphName graph && graph.name().isVariable()) {
+            } else if (table.getCondition(id) instanceof Condition.GraphName graph
+                    && graph.name().isVariable()) {
                 addStep(new Step(id, graph.name(), graph.name(), false));
             }
         }
@@ -75,7 +76,9 @@ final class ChainSet {
     }
 
     private void addStep(Step step) {
-        stepsBySource.computeIfAbsent(step.source(), unused -> new ArrayList<>()).add(step);
+        stepsBySource
+                .computeIfAbsent(step.source(), unused -> new ArrayList<>())
+                .add(step);
     }
 
     private void extendChain(List<Step> chain, Node end) {
@@ -86,10 +89,12 @@ final class ChainSet {
             Node name = analysis.getOriginalName(step.target());
             Node visited = extended.stream()
                     .map(Step::source)
-                    .filter(source -> source.isVariable() && analysis.getOriginalName(source).equals(name))
+                    .filter(source -> source.isVariable()
+                            && analysis.getOriginalName(source).equals(name))
                     .findFirst()
                     .orElse(null);
-            if ((visited == null || visited.equals(step.target())) && chain.stream().noneMatch(earlier -> earlier.pattern() == step.pattern())) {
+            if ((visited == null || visited.equals(step.target()))
+                    && chain.stream().noneMatch(earlier -> earlier.pattern() == step.pattern())) {
                 chains.add(extended);
                 UnguardableException.requireAtMost(chains.size(), MAX_CHAINS, "chains");
                 if (visited == null && step.target().isVariable()) {
@@ -103,10 +108,12 @@ final class ChainSet {
         BitSet conditions = conjunction.collectConditions();
         Set<Var> valuesVariables = table.collectVariables(
                 ConditionTable.selectIds(conditions, id -> table.getCondition(id) instanceof Condition.Values));
-        Coverage coverage = new Coverage(Collections.newSetFromMap(new IdentityHashMap<>()), new BitSet(), new HashSet<>(), new HashSet<>());
+        Coverage coverage = new Coverage(
+                Collections.newSetFromMap(new IdentityHashMap<>()), new BitSet(), new HashSet<>(), new HashSet<>());
         for (List<Step> chain : chains) {
             Node start = chain.get(0).source();
-            if ((!start.isVariable() || valuesVariables.contains(start)) && chain.stream().allMatch(step -> conditions.get(step.pattern()))) {
+            if ((!start.isVariable() || valuesVariables.contains(start))
+                    && chain.stream().allMatch(step -> conditions.get(step.pattern()))) {
                 Step lastStep = getLastStep(chain);
                 coverage.chains().add(chain);
                 coverage.patterns().set(lastStep.pattern());

@@ -51,7 +51,8 @@ final class GuardBuilder {
                 .forEach((id, conjunctions) ->
                         conjunctions.forEach(conjunction -> builder.requireCovered(id, conjunction)));
         for (List<Step> chain : builder.chains.getChains()) {
-            requireNonNull(analysis.getConjunctions().get(ChainSet.getLastStep(chain).pattern()))
+            requireNonNull(analysis.getConjunctions()
+                            .get(ChainSet.getLastStep(chain).pattern()))
                     .forEach(conjunction -> builder.addGuards(chain, conjunction));
         }
         UnguardableException.requireAtMost(builder.guards.size(), MAX_GUARDS, "link queries");
@@ -67,7 +68,9 @@ final class GuardBuilder {
         Condition condition = table.getCondition(id);
         if (condition instanceof Condition.Pattern pattern) {
             Node graph = pattern.graph();
-            if (!coverage.patterns().get(id) && (graph == null || (graph.isVariable() && !coverage.terms().contains(graph)))) {
+            if (!coverage.patterns().get(id)
+                    && (graph == null
+                            || (graph.isVariable() && !coverage.terms().contains(graph)))) {
                 throw new UnguardableException("a triple pattern is not connected to a seed in its own scope");
             }
         } else if (condition instanceof Condition.GraphName graph

@@ -1,0 +1,71 @@
+# The demand rule
+
+## Problem
+88% of a reference homepage's requests are for likes and comments, and 95% of those belong to posts that the query discards
+([background-requests.md](background-requests.md)). The `query` rule walks an automaton and sees no join or filter. A rule that does must stay
+auditable without engine code, and must lose no row.
+
+## Design
+Guards compile to standard SPARQL link queries. A second instance of the incremental evaluator runs their union, and its rows
+release the URLs that the `query` automaton has found. [Top-k](demand-top-k.md) adds a threshold as one more filter.
+
+- **Why not gate inside the query's own joins?** The n-way join stores no partial solutions, previews freeze it under a checkpoint, and an
+  auditor could not repeat what it did. This was not built.
+- **Conjunctions.** `ScopeAnalysis` gives each pattern the positive conditions that all solutions using it satisfy, one set per combination of
+  UNION branches. Positive conditions that hold over fewer documents hold over more. So a row that wrongly survives a negation, because a
+  document was held back, still fails the condition for which it was held back.
+- **No deadlock.** A guard uses patterns on earlier terms of its chain and, in a nested operand, all outer conditions, whose own guards do not
+  use the nested ones. A multi-step path or a pattern under `GRAPH ?link` needs later documents, and is left out.
+- **Every chain gets guards**, also the backward ones of a cyclic query, and those that another covers are dropped. The reference query has eight.
+- **Listings** need `GRAPH ?g { link OPTIONAL { value } }`, which would wait for the end. The link queries therefore run only between whole
+  documents, where `DocumentOptionalNode` can decide at once.
+- **Takeover** pins no guard's documents. A pinned document is restored whenever the walk reaches it, and is speculative if its guard now fails.
+
+## Results
+Simulated clock, no pod limit, 100 queries per world. Rows were equal in all of these runs. Values are means, `query` / `demand`.
+
+| World and query | URLs | First result, ms | End, ms |
+| --- | --- | --- | --- |
+| `healthy`, ordered | 10,476 / 1,265 | 511 / 511 | 4,097 / 3,229 |
+| `healthy`, top 20 (83 speculative) | 9,140 / 1,047 | 525 / 525 | 3,896 / 3,022 |
+| With failing pods, ordered | 8,708 / 1,061 | 496 / 496 | 5,449 / 4,440 |
+| `few-reactions`, ordered | 881 / 774 | 511 / 511 | 3,085 / 2,974 |
+| `dated-containers`, new since | 5,002 / 273 | 696 / 696 | 3,727 / 2,454 |
+| `dated-containers`, newest 20 (6 speculative) | 5,294 / 285 | 480 / 585 | 3,813 / 2,418 |
+
+In the last row the first of 20 posts loses against the first of thousands. Through the hub, the same budget yields 18,381 rows instead of 2,022.
+
+## Cost
+`InterleavedHomepagesBenchmark` on a busy shared machine, so these figures only guide. They are the executor's CPU time with evicted caches.
+
+| Step | Per homepage |
+| --- | --- |
+| `query` | 35-37 ms |
+| `demand`, link queries evaluated as published | 33-36 ms |
+| The conditions before a link as a DISTINCT subquery, so that a discarded like fails one probe | 29-32 ms |
+| Equal patterns share a table | 26-34 ms |
+
+Compiling takes about 4 ms instead of 2. The guess that the executor would get much cheaper was wrong: its cost is the posts, each in a slice with cold
+caches, and not the likes. The gain is in the requests. Where there is little to prune, guards are a loss for the executor: 31 ms instead of
+12-14 ms in `few-reactions`, in a later and slower session. Three of the eight guards follow backward chains and never release anything here. Deferring a
+guard until the walk holds a link of its last step is the next thing to try.
+
+The hub first failed with `memory_limit_exceeded`: 47,000 posts bring some 600,000 links that stay held.
+
+| Step | Peak; the limit is 256 MiB |
+| --- | --- |
+| A held link as a document outside the table | 309 MiB |
+| No supports, no outer DISTINCT, and no EXISTS in the link queries | 288 MiB |
+| A held link as one small object under the hash of its URL | 232 MiB; at most 238 over eight more queries |
+
+## What random queries found
+`DemandPropertyTest` compares the rules on webs that meet the documented conditions. Longer runs, of some 19,000 queries, found two faults.
+
+- A pattern that only a chain from another scope reaches first had guards of the chain alone. But in `OPTIONAL { ?b :p ?c OPTIONAL { ?c :q ?a } }` the
+  inner `?a` is free, and matches in documents that `query` reads for unrelated patterns. Such a query now has no guards.
+- That would have disabled guards for the common subquery `SELECT ?post (COUNT(*) AS ?n) { ... } GROUP BY ?post`. Conditions on grouping keys keep or drop
+  whole groups, so they now enter it.
+- `query` compares variables by name, so it stops where a subquery reuses the name of an earlier variable, although the renamed chain went on.
+
+About one random query in 250 fails the verifier under `query` too. Of 20 examined, 12 are defects of ARQ's optimizer, on which its reference evaluator
+agrees with the engine. Seven have MINUS or a sliced subquery inside EXISTS, and one an inverted sequence; ARQ's two evaluators both differ from the engine there.
