@@ -67,5 +67,5 @@ The hub first failed with `memory_limit_exceeded`: 47,000 posts bring some 600,0
   whole groups, so they now enter it.
 - `query` compares variables by name, so it stops where a subquery reuses the name of an earlier variable, although the renamed chain went on.
 
-About one random query in 250 fails the verifier under `query` too. Of 20 examined, 12 are defects of ARQ's optimizer, on which its reference evaluator
-agrees with the engine. Seven have MINUS or a sliced subquery inside EXISTS, and one an inverted sequence; ARQ's two evaluators both differ from the engine there.
+About one random query in 250 fails the verifier under `query` too. Of 19 examined, 12 point to ARQ's optimizer: its reference evaluator
+has the engine's number of rows. Six have MINUS or a sliced subquery inside EXISTS, and one an inverted sequence; ARQ's two evaluators both differ from the engine there.
