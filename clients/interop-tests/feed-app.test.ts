@@ -10,6 +10,7 @@ import { createPodAccess, type DpopCredential } from "@ltq/solid";
 import type { Page } from "playwright-core";
 import { Feed } from "../feed-app/src/feed.js";
 import { assertAccessible, launchBrowser } from "../system-tests/browser.js";
+import { startHttpServer } from "../typescript/test/mock-server.js";
 import { startDeployment, waitUntil } from "./deployment.js";
 import { FOLLOWER_POST_COUNT, PASSWORD } from "./solid-server.js";
 
@@ -197,6 +198,19 @@ test("a follower pages and refreshes her feed through expiring tokens and a cras
     listSentSecrets().filter((secret) => storage.includes(secret)),
     [],
   );
+});
+
+test("a token cannot make a node fetch from an origin that the policy blocks", async (context) => {
+  const paths: unknown[] = [];
+  const issuer = await startHttpServer((request, response) => response.end(String(paths.push(request.url))));
+  context.after(issuer.close);
+  const parts = [{ alg: "ES256" }, { iss: issuer.url, webid: `${issuer.url}/#me`, exp: Date.now() / 1000 + 600 }, {}];
+  const token = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+
+  const client = new LtqClient({ servers: [ltqUrl], getToken: () => token });
+
+  await assert.rejects(client.getStatus("id"), { code: "invalid_token", message: /blocked_address/ });
+  assert.deepEqual(paths, []);
 });
 
 test("ltq gets no refresh token or client secret, and writes no token or key to a disk", async () => {

@@ -55,10 +55,11 @@ class MonitoringTest {
     }
 
     @Test
-    void logHasQueryIdAsField() throws IOException {
+    void logHasOnlyThePrefixOfTheQueryIdAsField() throws IOException {
         assertThat(node.readLog())
                 .containsPattern("(?m)^time=\\S+ level=INFO logger=\\w+ message=\"Query stopped\" query_id=\""
-                        + Pattern.quote(queryId) + "\" outcome=\"partial\"");
+                        + Pattern.quote(queryId.substring(0, 16)) + "\" outcome=\"partial\"")
+                .doesNotContain(queryId);
     }
 
     @ParameterizedTest
