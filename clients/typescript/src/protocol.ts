@@ -138,6 +138,11 @@ export interface QueryStatus {
   documentsRead: number;
   documentsPending: number;
   explanation?: string;
+  /** The time lost to the engine, which extends `timeoutMs`. Overlapping causes count once in `totalMs`. */
+  delay?: {
+    totalMs: number;
+    msByCause: Partial<Record<"cluster" | "overload" | "throttle" | "parsers" | "memory", number>>;
+  };
 }
 
 export interface Manifest {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param node the id of the node that executes or last executed the query
  * @param status the label, once the query has ended
  * @param explanation the compiled rule and plan and, once the query has ended, its probe orders and timings
+ * @param delay the time lost to the engine since the last takeover; null once only the log has the query
  */
 public record QueryStatus(
         String id,
@@ -17,7 +18,8 @@ public record QueryStatus(
         int rowCount,
         int documentsRead,
         int documentsPending,
-        @Nullable String explanation) {
+        @Nullable String explanation,
+        @Nullable QueryDelay delay) {
     /** A query is interrupted from the loss of its node until its user resumes it. */
     public enum State implements WireNamed {
         RUNNING,

@@ -30,6 +30,7 @@ final class FakePods implements DocumentFetcher {
     /** Further bodies, by their path. */
     final Map<String, String> documents = new ConcurrentHashMap<>();
 
+    volatile long faultDelayNanos;
     final List<FetchContext> contexts = new CopyOnWriteArrayList<>();
     final List<PodCredential> updatedCredentials = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> heldDocumentReleased = new CompletableFuture<>();
@@ -54,7 +55,7 @@ final class FakePods implements DocumentFetcher {
 
             @Override
             public long getFaultDelayNanos() {
-                return 0;
+                return faultDelayNanos;
             }
 
             @Override

@@ -179,6 +179,15 @@ class QueryRoutingTest {
     }
 
     @Test
+    void reportsTheTimeLostToTheEngineInTheStatus() {
+        cluster.pods.faultDelayNanos = Duration.ofSeconds(2).toNanos();
+        String path = executor.client().runQuery(selectValues("1")).getHeader("Location");
+
+        assertThat(executor.client().get(path).getJson().path("delay"))
+                .hasToString("{\"totalMs\":2000,\"msByCause\":{\"cluster\":2000}}");
+    }
+
+    @Test
     void cancelsAnInterruptedQuery() {
         OpenStream stream = executor.client().startHeldQuery(null);
         cluster.members.remove(executor.member());

@@ -6,6 +6,7 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.IntervalUnion;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.TimeSource;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -29,7 +30,7 @@ final class ClusterSession implements FetchSession {
     private final FetchListener listener;
     private final RequestRouter router;
     private final TimeSource time;
-    private final FaultDelay faultDelay = new FaultDelay();
+    private final IntervalUnion faultDelay = new IntervalUnion();
     private final AtomicLong networkDelayNanos = new AtomicLong();
     private final RequestTable requests = new RequestTable();
     private final FollowedLinks followedLinks = new FollowedLinks(this);

@@ -2,6 +2,7 @@ package io.ltq.engine.execution;
 
 import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import java.util.Iterator;
@@ -78,6 +79,10 @@ public interface QueryHandle {
 
     /** Returns the time for which the query has run on its thread in this process. */
     long getCpuNanos();
+
+    /** Returns the time lost to the engine in this process, or null for a query that was read from its log. */
+    @Nullable
+    QueryDelay getDelay();
 
     /** Returns the number of URLs reached so far, including those beyond {@code maxDocuments}. */
     int getUrlCount();

@@ -11,6 +11,7 @@ import io.ltq.engine.reachability.CompiledRule;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestWriter;
 import io.ltq.engine.record.QueryEnding;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
@@ -61,11 +62,14 @@ final class QueryPipeline {
     private boolean hasFoundRow;
     private long fullRoundCount;
     private long baseDeadlineNanos;
+    private final DelayAccount delays;
     private long engineDelayNanos;
     private long deadlineUpdatedAtNanos;
 
     QueryPipeline(EngineServices services, QueryContext context, LoggedQuery logged) {
         this.context = context;
+        delays = new DelayAccount(services.getTimeSource());
+        context.state().publishDelays(delays);
         timings = context.timings();
         dictionary = logged.dictionary();
         PreparedQuery query = context.query();
@@ -312,7 +316,7 @@ final class QueryPipeline {
         long overdueNanos = nowNanos - baseDeadlineNanos;
         if (overdueNanos >= engineDelayNanos || nowNanos - deadlineUpdatedAtNanos >= DEADLINE_UPDATE_INTERVAL_NANOS) {
             deadlineUpdatedAtNanos = nowNanos;
-            long delayNanos = traversal.getEngineDelayNanos();
+            long delayNanos = updateDelayAccount();
             if (delayNanos != engineDelayNanos) {
                 engineDelayNanos = delayNanos;
                 traversal.updateDeadline(baseDeadlineNanos + delayNanos);
@@ -321,8 +325,13 @@ final class QueryPipeline {
         return overdueNanos >= engineDelayNanos;
     }
 
+    private long updateDelayAccount() {
+        traversal.recordDelays(delays);
+        return delays.getTotalNanos();
+    }
+
     private void stopFetching(Reason reason) {
-        engineDelayNanos = traversal.getEngineDelayNanos();
+        engineDelayNanos = updateDelayAccount();
         traversal.stopFetching(reason);
         timings.recordMilestone("fetching stopped");
         evaluationDeadline.startTimer(baseDeadlineNanos + engineDelayNanos - timings.getNowNanos());

@@ -4,12 +4,14 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestReader;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.record.QueryHeader;
+import io.ltq.engine.spi.DelayAccount;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +47,7 @@ final class QueryState implements QueryHandle {
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
     private volatile boolean isComputeBound;
+    private volatile @Nullable DelayAccount delays;
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
@@ -87,6 +90,10 @@ final class QueryState implements QueryHandle {
 
     void publishSnapshot(ExecutionSnapshot newSnapshot) {
         snapshot = newSnapshot;
+    }
+
+    void publishDelays(DelayAccount account) {
+        delays = account;
     }
 
     void markComputeBound() {
@@ -190,6 +197,12 @@ final class QueryState implements QueryHandle {
     @Override
     public int getUrlCount() {
         return snapshot.urlCount();
+    }
+
+    @Override
+    public @Nullable QueryDelay getDelay() {
+        DelayAccount account = delays;
+        return account == null ? null : account.summarizeDelay();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.ltq.engine.spi;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryDelay;
 
 /** The requests of one query. One thread at a time calls it, and no method blocks. */
 public interface FetchSession extends AutoCloseable {
@@ -16,7 +17,7 @@ public interface FetchSession extends AutoCloseable {
 
     /**
      * Returns the nanoseconds for which a query that has reached {@code knownUrlCount} URLs must wait before it calls
-     * this method again, or 0 if it may run a slice now. The wait counts as a fault delay.
+     * this method again, or 0 if it may run a slice now. {@link #recordDelays} must report the wait.
      */
     default long reserveSlice(int knownUrlCount) {
         return 0;
@@ -27,9 +28,14 @@ public interface FetchSession extends AutoCloseable {
 
     /**
      * Returns the total time so far in which a fault of the engine (no lease, a lost owner, a handover) held up a
-     * request of this session, including a delay still in progress. The query extends its deadline by this much.
+     * request of this session, including a delay still in progress.
      */
     long getFaultDelayNanos();
+
+    /** Reports to {@code account} all the time that the query has lost in this session, which extends its deadline. */
+    default void recordDelays(DelayAccount account) {
+        account.recordTotal(this, QueryDelay.Cause.CLUSTER, getFaultDelayNanos());
+    }
 
     /** Returns whether the fault delay includes a wait for a connection, which one slow provider can cause. */
     default boolean hasPoolDelay() {

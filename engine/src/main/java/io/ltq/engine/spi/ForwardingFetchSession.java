@@ -36,6 +36,11 @@ public abstract class ForwardingFetchSession implements FetchSession {
     }
 
     @Override
+    public void recordDelays(DelayAccount account) {
+        delegate.recordDelays(account);
+    }
+
+    @Override
     public boolean hasPoolDelay() {
         return delegate.hasPoolDelay();
     }

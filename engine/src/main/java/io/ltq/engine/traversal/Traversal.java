@@ -5,6 +5,7 @@ import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.demand.DemandRule;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.traversal.demand.DemandExtractor;
@@ -223,9 +224,9 @@ public final class Traversal {
         return documents;
     }
 
-    /** Returns the time by which the deadline is extended. Requires that fetching has not been stopped. */
-    public long getEngineDelayNanos() {
-        return loader.getEngineDelayNanos();
+    /** Reports the time by which the deadline is extended. Requires that fetching has not been stopped. */
+    public void recordDelays(DelayAccount account) {
+        loader.recordDelays(account);
     }
 
     /** Tells the fetcher of an extended deadline. */

@@ -119,6 +119,7 @@ class QueryLifeCycleTest {
         assertThat(Simulation.summarizeManifest(query)).containsEntry("slow", expectedOutcome);
         assertThat(scheduler.getElapsedMillis()).isBetween(maxElapsedMillis - 3, maxElapsedMillis);
         assertThat(web.getDeadlineExtension()).hasMillis(faultDelayMillis);
+        assertThat(query.getDelay().totalMs()).isEqualTo(faultDelayMillis);
     }
 
     @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.ltq.server.admission;
 
+import io.ltq.api.QueryDelay;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
@@ -79,8 +81,10 @@ final class RegulatedSession extends ForwardingFetchSession {
     }
 
     @Override
-    public long getFaultDelayNanos() {
-        return super.getFaultDelayNanos() + Math.max(throttledNanos, overloadClock.getLostNanos() - initialLostNanos);
+    public void recordDelays(DelayAccount account) {
+        super.recordDelays(account);
+        account.recordTotal(this, QueryDelay.Cause.THROTTLE, throttledNanos);
+        account.recordTotal(this, QueryDelay.Cause.OVERLOAD, overloadClock.getLostNanos() - initialLostNanos);
     }
 
     @Override

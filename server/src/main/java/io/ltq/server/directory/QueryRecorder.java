@@ -1,10 +1,17 @@
 package io.ltq.server.directory;
 
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,10 +20,29 @@ public final class QueryRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRecorder.class);
     private static final String STOPPED_COUNTER = "ltq.queries";
 
+    private static final Duration[] HISTOGRAM_BOUNDS = LongStream.of(
+                    10, 50, 100, 200, 350, 500, 750, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 6_000, 8_000, 10_000,
+                    15_000, 30_000, 60_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final MeterRegistry registry;
+    private final Timer firstResultTimer;
+    private final Timer durationTimer;
+    private final Map<QueryDelay.Cause, Timer> delayTimers = new EnumMap<>(QueryDelay.Cause.class);
 
     public QueryRecorder(MeterRegistry registry) {
         this.registry = registry;
+        firstResultTimer = createHistogram(
+                "ltq.query.first.result", "Time from a query's acceptance to its first row or non-empty preview");
+        durationTimer = createHistogram("ltq.query.duration", "Time from a query's acceptance or takeover to its stop");
+        for (QueryDelay.Cause cause : QueryDelay.Cause.values()) {
+            delayTimers.put(
+                    cause,
+                    createHistogram(
+                            "ltq.query.delay", "Time that a query lost to the engine", "cause", cause.getWireName()));
+        }
+        registry.counter("ltq.queries.started", "cause", "submission");
         // A rate in Prometheus misses the first increment of a series that did not start at zero.
         for (String outcome : List.of("complete", "partial", "failed", "abandoned")) {
             registry.counter(STOPPED_COUNTER, "outcome", outcome);
@@ -31,8 +57,35 @@ public final class QueryRecorder {
                 .addKeyValue("cause", cause)
                 .log("Query started");
         long startedAtNanos = System.nanoTime();
+        if (cause.equals("submission")) {
+            recordFirstResult(query, startedAtNanos);
+        }
         query.getStopFuture()
                 .thenRun(() -> recordStop(query, cause, Duration.ofNanos(System.nanoTime() - startedAtNanos)));
+    }
+
+    private Timer createHistogram(String name, String description, String... tags) {
+        return Timer.builder(name)
+                .description(description)
+                .tags(tags)
+                .serviceLevelObjectives(HISTOGRAM_BOUNDS)
+                .register(registry);
+    }
+
+    private void recordFirstResult(QueryHandle query, long startedAtNanos) {
+        AtomicBoolean isRecorded = new AtomicBoolean();
+        Runnable listener = () -> {
+            if (!isRecorded.get() && hasResult(query) && isRecorded.compareAndSet(false, true)) {
+                firstResultTimer.record(System.nanoTime() - startedAtNanos, TimeUnit.NANOSECONDS);
+            }
+        };
+        query.addListener(listener);
+        listener.run();
+    }
+
+    private static boolean hasResult(QueryHandle query) {
+        QueryEvent.Preview preview = query.getPreview();
+        return query.getRowCount() > 0 || (preview != null && !preview.rows().isEmpty());
     }
 
     private void recordStop(QueryHandle query, String cause, Duration duration) {
@@ -46,7 +99,12 @@ public final class QueryRecorder {
                     .log("Query failed");
         }
         registry.counter(STOPPED_COUNTER, "outcome", outcome).increment();
-        registry.timer("ltq.query.duration").record(duration);
+        durationTimer.record(duration);
+        QueryDelay delay = query.getDelay();
+        if (delay != null) {
+            delayTimers.forEach((delayCause, timer) ->
+                    timer.record(delay.msByCause().getOrDefault(delayCause, 0L), TimeUnit.MILLISECONDS));
+        }
         LOG.atInfo()
                 .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("outcome", outcome)

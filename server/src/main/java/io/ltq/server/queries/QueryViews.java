@@ -70,7 +70,8 @@ public final class QueryViews {
                 query.getRowCount(),
                 progress.documentsRead(),
                 progress.documentsPending(),
-                query.getExplanation());
+                query.getExplanation(),
+                query.getDelay());
     }
 
     static Predicate<ManifestEntry> parseManifestFilter(Parameters parameters) {

@@ -3,6 +3,7 @@ package io.ltq.server.sparql;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Authenticator;
@@ -19,7 +20,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.jena.sys.JenaSystem;
 
@@ -33,9 +33,6 @@ public final class SparqlEndpoint {
 
     /** A writer blocks only while a client is slow to read a result that exceeds the socket's buffers. */
     private static final int MAX_WRITER_THREADS = 64;
-
-    /** How far a fault may extend the deadline of a query that another node runs for this one. */
-    private static final Duration MAX_FAULT_DELAY = Duration.ofMinutes(2);
 
     /** Comunica requests this before its first query. The empty IRI keeps the parameters of the endpoint's URL. */
     private static final String SERVICE_DESCRIPTION = """
@@ -74,7 +71,7 @@ public final class SparqlEndpoint {
                             identity,
                             request,
                             IdReservation.NONE,
-                            MAX_FAULT_DELAY.plusMillis(request.timeoutMs()),
+                            QueryDelay.MAX_TOTAL.plusMillis(request.timeoutMs()),
                             query -> awaitResults(call, query));
                 });
     }

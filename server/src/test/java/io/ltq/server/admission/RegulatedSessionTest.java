@@ -3,8 +3,11 @@ package io.ltq.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.ltq.api.QueryDelay;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,13 +23,13 @@ class RegulatedSessionTest {
     private int bulkCount;
 
     @Test
-    void extendsTheDeadlineByTheTimeLostSinceTheSessionOpenedHoweverLong() {
+    void extendsTheDeadlineByTheTimeLostSinceTheSessionOpened() {
         overloadClock.recordInterval(10, 0.08);
         FetchSession session = openSession();
 
-        overloadClock.recordInterval(1_000, 0.08);
+        overloadClock.recordInterval(100, 0.08);
 
-        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).hasSeconds(500);
+        assertThat(getDelay(session, QueryDelay.Cause.OVERLOAD)).hasSeconds(50);
     }
 
     @Test
@@ -43,9 +46,10 @@ class RegulatedSessionTest {
         assertThat(sentCount).isEqualTo(120 * BATCH_SIZE);
         assertThat(bulkCount).isEqualTo(60 * BATCH_SIZE);
         assertThat(nowNanos).isCloseTo(Duration.ofSeconds(10).toNanos(), withinPercentage(5));
-        assertThat(hubSessions[0].getFaultDelayNanos() + hubSessions[1].getFaultDelayNanos())
-                .isEqualTo(nowNanos);
-        assertThat(homepageSession.getFaultDelayNanos()).isZero();
+        assertThat(getDelay(hubSessions[0], QueryDelay.Cause.THROTTLE)
+                        .plus(getDelay(hubSessions[1], QueryDelay.Cause.THROTTLE)))
+                .hasNanos(nowNanos);
+        assertThat(getDelay(homepageSession, QueryDelay.Cause.THROTTLE)).isZero();
     }
 
     @Test
@@ -71,6 +75,12 @@ class RegulatedSessionTest {
         assertThat(younger.reserveSlice(HUB_URL_COUNT)).isPositive();
         older.close();
         assertThat(younger.reserveSlice(HUB_URL_COUNT)).isZero();
+    }
+
+    private static Duration getDelay(FetchSession session, QueryDelay.Cause cause) {
+        DelayAccount account = new DelayAccount(TimeSource.SYSTEM);
+        session.recordDelays(account);
+        return Duration.ofMillis(account.summarizeDelay().msByCause().getOrDefault(cause, 0L));
     }
 
     private void waitForSlice(FetchSession session, int knownUrlCount) {

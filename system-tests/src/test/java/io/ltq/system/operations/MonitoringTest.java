@@ -63,7 +63,13 @@ class MonitoringTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"deploy/prometheus-alerts.yml", "docs/operations.md"})
+    @ValueSource(
+            strings = {
+                "deploy/prometheus-alerts.yml",
+                "deploy/grafana-dashboard.json",
+                "docs/admission.md",
+                "docs/operations.md"
+            })
     void nodeExportsEveryMetricThatFileNames(String file) throws IOException, InterruptedException {
         List<String> exportedNames =
                 findMetricNames(node.fetchText("/metrics", null).orElseThrow());

@@ -1,12 +1,14 @@
 package io.ltq.engine.traversal.loading;
 
 import io.ltq.api.Access;
+import io.ltq.api.QueryDelay;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.rdf.jsonld.JsonLdParser;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.loading.DocumentIndexCache.SharedIndex;
@@ -70,9 +72,9 @@ final class BodyLoader {
         return indexReader.copyTriples();
     }
 
-    /** Returns the time for which other queries' use of the parser pool and the expansion permits delayed this one. */
-    long getWaitNanos() {
-        return poolClient.getWaitNanos() + indexReader.getPermitWaitNanos();
+    void recordDelays(DelayAccount account) {
+        account.recordTotal(poolClient, QueryDelay.Cause.PARSERS, poolClient.getWaitNanos());
+        account.recordTotal(indexReader, QueryDelay.Cause.MEMORY, indexReader.getPermitWaitNanos());
     }
 
     long takeParserCpuNanos() {

@@ -8,6 +8,7 @@ import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -140,9 +141,10 @@ public final class DocumentLoader {
         return acceptResults(requester.getBackgroundResults());
     }
 
-    /** Returns the time by which the engine itself, through a fault or other queries' use of it, delayed the query. */
-    public long getEngineDelayNanos() {
-        return requester.getWaitNanos() + bodyLoader.getWaitNanos();
+    /** Reports the time by which the engine itself, through a fault or other queries' use of it, delayed the query. */
+    public void recordDelays(DelayAccount account) {
+        requester.recordDelays(account);
+        bodyLoader.recordDelays(account);
     }
 
     /** Returns the CPU time that the query's documents have taken in the parser pool since the last call. */

@@ -3,8 +3,10 @@ package io.ltq.engine.traversal.loading;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ltq.api.QueryDelay;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -134,9 +136,9 @@ final class Requester {
         return bodies.isBacklogged();
     }
 
-    /** Returns the time by which a fault of the engine, or other queries' bodies, delayed a request. */
-    long getWaitNanos() {
-        return session.getFaultDelayNanos() + bodies.getWaitNanos();
+    void recordDelays(DelayAccount account) {
+        session.recordDelays(account);
+        account.recordTotal(bodies, QueryDelay.Cause.MEMORY, bodies.getWaitNanos());
     }
 
     long getRetainedBytes() {

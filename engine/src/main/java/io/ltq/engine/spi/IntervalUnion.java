@@ -1,10 +1,10 @@
-package io.ltq.cluster.peer;
+package io.ltq.engine.spi;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** The total length of a union of time intervals, so that requests delayed together count once. Thread-safe. */
-final class FaultDelay {
+public final class IntervalUnion {
     private record Interval(long startNanos, long endNanos) {}
 
     /** Disjoint, in ascending order. */
@@ -13,7 +13,7 @@ final class FaultDelay {
     private long totalNanos;
 
     /** Adds the {@code durationNanos} that end at {@code nowNanos}, and returns the increase of the total. */
-    synchronized long recordDelay(long durationNanos, long nowNanos) {
+    public synchronized long recordDelay(long durationNanos, long nowNanos) {
         long previousTotalNanos = totalNanos;
         long startNanos = nowNanos - durationNanos;
         long endNanos = nowNanos;
@@ -28,7 +28,7 @@ final class FaultDelay {
         return totalNanos - previousTotalNanos;
     }
 
-    synchronized long getTotalNanos() {
+    public synchronized long getTotalNanos() {
         return totalNanos;
     }
 }

@@ -1,13 +1,13 @@
-package io.ltq.cluster.peer;
+package io.ltq.engine.spi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class FaultDelayTest {
+class IntervalUnionTest {
     @Test
     void countsOverlappingDelaysOnce() {
-        FaultDelay delay = new FaultDelay();
+        IntervalUnion delay = new IntervalUnion();
         delay.recordDelay(10, 110);
         delay.recordDelay(10, 115);
         delay.recordDelay(10, 150);
