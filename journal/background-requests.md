@@ -23,7 +23,7 @@ side completes later; the link is then slower, for at most 2.5 s and only while 
 without OPTIONAL, because the n-way join stores no partial solutions.
 
 Sorting a pod's queue is not enough, since a burst has used the permits before the important request arrives. So background
-requests leave five permits free (`PermitReserve`). The executor also handles its other responses and requests first; that
+requests leave five permits free. The executor also handles its other responses and requests first; that
 matters only when CPU is short, and was not measured alone.
 
 ## Measurements
@@ -74,3 +74,32 @@ What remains is mostly viewers with seven to nine lists. Their pod must still se
 An HTTP/2 server decodes requests in order, so any response proves that it has read the earlier ones. On a busy connection that
 takes about 30 ms instead of 210, and holds for any network delay. It does not hold behind a proxy, which may forward two
 requests in either order, and a client cannot detect one. So it applies only to the origins that `--direct-origin` lists.
+
+## Pacing instead of a cap
+`WorkloadModel` needs ten minutes of CPU time for one figure, so about fifty policies were compared in a throwaway Monte Carlo model of one
+private pod, from whose visits 20,000-40,000 queries were composed. For the cap of five it gave 1.65 where the real model gave 1.61. With a warm
+profile cache and 30 ms for a message and its answer:
+
+| Background requests | 90% of rows, p99 | End, median / p99 | Queued |
+| --- | --- | --- | --- |
+| Unrestricted | 1.67 | 0.98 / 1.04 | 5% |
+| Five permits, until the query is 2.5 s old (before) | 1.55 | 1.00 / 1.23 | 33% |
+| Three permits, and one more every 500 ms of age | 1.51 | 1.13 / 1.43 | 62% |
+| One in 300 ms, until 3 s | 1.49 | 1.14 / 1.37 | 85% |
+| Three in 600 ms | 1.52 | 0.98 / 1.24 | 46% |
+| **Two in 500 ms** | 1.50 | 1.05 / 1.30 | 67% |
+
+A follow list can afford about 700 ms, so what matters is how many permits were taken in the last half second, not how many are in use.
+Adding the cap to the pacing gained nothing, so the cap and its probe for stalled pods are gone. In `WorkloadModel` (40 queries/s, 60 s of
+warm-up, hops of 15 and 30 ms, the same 3,258 queries) the rows' p99 went from 1.61 to 1.57, the end from 1.03 / 1.47 to 1.02 / 1.52, and lost
+documents stayed at 0.013%.
+
+The wrong guess was that a better permit policy could remove the tail. Even policies that doubled the end's time gained only 0.08. The rest is
+probably collisions with other queries' foreground visits. Other things matter more, each against the second row:
+
+| Change | 90% of rows, p99 |
+| --- | --- |
+| The profile cache is cold, or holds 40% instead of 64% | +0.21, +0.10 |
+| `--direct-origin` | -0.13 |
+| 10 ms instead of 30 for a message and its answer | -0.08 |
+| Ten requests in transit instead of seven | -0.005 |

@@ -53,3 +53,32 @@ Against 8.8, 9.2 and 10.4 µs for the last row on the quieter machine. Each late
 - **`PodLocator.getShard`** (0.8% of a node) and opening sessions (under 0.2%) were left as they are.
 
 Of what remains, garbage collection is 17%, SHA-256 11%, and Netty's HPACK decoder and the response cache 5% each.
+
+## The scheduler in parts
+Eight classes reached into `PodScheduler`. Its parts now get their dependencies in their constructors and form no cycle, and a pod's rare state
+(queue, pauses, silence) is in objects that most pods never have. A pod's open requests and exchanges are intrusive lists, a waiter drops its
+own pod key on admission, and each loop has its own response table instead of a share in one Caffeine cache.
+
+`FetchBenchmark` at 55,000 documents/s on an otherwise idle machine, four alternating runs: 7.7 µs (6.4-9.1) before and 7.2 µs (6.8-8.6)
+after. The candidate won three of the four pairs, but **the gain is within the noise**. Allocation (2,060 bytes, half of it the body) and the live
+heap (77 MB) did not change.
+
+Request state in flat arrays was not built. In a profile of 60 real nodes, all collector threads took 1.4% and the prefetches of request and pod
+state about 4%. Slots would still refer to a young URL, session and token, so the estimated gain was 2-4% of a node.
+
+These followed, and were not measured singly. The shares are those that the replaced work had in that profile.
+
+| Change | Replaced |
+| --- | --- |
+| Cache hits and the waiters of one response share a parse | Up to 2.6% |
+| A pod's timer skips its open exchanges until one is due, and due pods are prefetched | 1.0%, and more once background requests were paced |
+| Sessions separate background waiters, so the loop reads each once | About 0.4% |
+| Sessions send a spread origin's requests straight to their loop | A second handoff for two thirds of them, which measured shard tables would have made the usual case |
+
+## When to write
+A packet costs about 100 µs on the benchmark's machines, which is why a busy loop wrote every 20 ms. But the cost depends on the number of
+connections, and a node that owns two origins has few. The period is now 2.5 ms for each HTTP/2 connection that the last tick wrote to, rounded
+up to a power of two and at most 20 ms. That is about 400 packets a second per loop, and by calculation takes 5-9 ms from each traversal level
+with up to four connections. HTTP/1.1 requests do not share packets, so they do not lengthen the period.
+
+A token bucket of writes was rejected on paper: with three connections it alternates between batching and hundreds of single writes.

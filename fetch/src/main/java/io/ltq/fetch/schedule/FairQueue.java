@@ -121,8 +121,11 @@ final class FairQueue {
 
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
-        return sharedLane.size()
-                + lanes.stream().mapToInt(lane -> lane.requests.size()).sum();
+        int length = sharedLane.size();
+        for (Lane lane : lanes) {
+            length += lane.requests.size();
+        }
+        return length;
     }
 
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */

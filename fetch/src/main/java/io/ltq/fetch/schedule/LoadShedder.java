@@ -67,7 +67,8 @@ final class LoadShedder {
     }
 
     private boolean shedExcess(Pod pod, PodQueue queue, boolean isSustained) {
-        if (!queue.faultDelayed && queue.countUsers() < MIN_USER_COUNT) {
+        if (!queue.faultDelayed
+                && (queue.estimateLength() <= SUSTAINED_KEPT_COUNT || queue.countUsers() < MIN_USER_COUNT)) {
             return false;
         }
         List<PodRequest> requests = queue.listRequests();

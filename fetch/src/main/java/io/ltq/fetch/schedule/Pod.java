@@ -139,20 +139,24 @@ final class Pod {
 
     void addExchange(PodExchange exchange) {
         exchange.nextOpen = firstExchange;
+        if (firstExchange != null) {
+            firstExchange.previousOpen = exchange;
+        }
         firstExchange = exchange;
     }
 
     void removeExchange(PodExchange exchange) {
-        if (exchange.equals(firstExchange)) {
-            firstExchange = exchange.nextOpen;
-        } else {
-            for (PodExchange other = firstExchange; other != null; other = other.nextOpen) {
-                if (exchange.equals(other.nextOpen)) {
-                    other.nextOpen = exchange.nextOpen;
-                    break;
-                }
-            }
+        PodExchange previous = exchange.previousOpen;
+        PodExchange next = exchange.nextOpen;
+        if (previous != null) {
+            previous.nextOpen = next;
+        } else if (exchange.equals(firstExchange)) {
+            firstExchange = next;
         }
+        if (next != null) {
+            next.previousOpen = previous;
+        }
+        exchange.previousOpen = null;
         exchange.nextOpen = null;
         if (firstExchange == null) {
             nextCheckNanos = Long.MAX_VALUE;

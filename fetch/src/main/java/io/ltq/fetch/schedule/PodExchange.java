@@ -38,7 +38,10 @@ final class PodExchange implements Exchange {
     boolean answered;
     boolean hedged;
 
-    /** Written by {@link Pod}. */
+    // Written by Pod.
+    @Nullable
+    PodExchange previousOpen;
+
     @Nullable
     PodExchange nextOpen;
 

@@ -30,8 +30,6 @@ final class RequestCoalescer {
     /** With this many other credentials waiting for one URL, the next waiter tries it anonymously for all of them. */
     private static final int ANONYMOUS_ATTEMPT_THRESHOLD = 2;
 
-    private static final long CONTENTION_NANOS = MILLISECONDS.toNanos(UrlHistory.REPETITION_WINDOW_MS);
-
     /** Below this demand per second, storing responses that nobody reads again costs too little to avoid. */
     private static final int SELECTIVE_CACHING_DEMAND = 3000;
 
@@ -116,7 +114,7 @@ final class RequestCoalescer {
             joined.addWaiter(waiter);
             counters.addCount(FetchCounter.COALESCED, 1);
             if (scope.isAnonymous() && !waiter.hasUser(joined.user)) {
-                pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
+                recordContention(pod);
             }
         }
         return joined;
@@ -246,11 +244,15 @@ final class RequestCoalescer {
         for (PodRequest other = first; other != null; other = pod.findNextRequest(other)) {
             if (other.scope.isAnonymous()) {
                 repeated = true;
-                pod.contendedUntilNanos = clock.getNanos() + CONTENTION_NANOS;
+                recordContention(pod);
             }
         }
         request.paced = repeated && clock.getNanos() < pod.contendedUntilNanos;
         request.shared = request.paced || first != null;
+    }
+
+    private void recordContention(Pod pod) {
+        pod.contendedUntilNanos = clock.getNanos() + MILLISECONDS.toNanos(UrlHistory.REPETITION_WINDOW_MS);
     }
 
     private void updateCache(PodRequest request, PodResponse response) {
