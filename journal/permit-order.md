@@ -27,7 +27,8 @@ Three mistakes showed in `SaturatedPodTest`, on the simulated clock:
 ## Deciding within a second
 The queue is reviewed every 250 ms, now from its start and during a failover too. A waiter in its first second must fit its deadline with a
 margin of a quarter; without the margin, errors of the estimate reversed decisions after 2 s. Under a sustained excess it must be among the
-first 15. An older waiter is skipped only if more important requests have pushed it past its deadline.
+first 15. An older waiter is skipped only if more important requests have pushed it past its deadline, or if it can have an
+anonymous copy: at the onset of an excess, queries had waited 8 s for a profile and had little time left for its posts.
 
 At 5, 30 and 125 queries a second, every skipped reader learns it within 1.01 s once the overload is established. In the first seconds at a
 cold pod it takes longer, because the readers wait for the first anonymous attempt, which might have served them all.

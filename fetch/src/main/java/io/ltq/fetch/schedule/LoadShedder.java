@@ -11,9 +11,9 @@ import java.util.List;
  * Skips queued waiters that their pod cannot serve in time, so that their queries need not wait for the deadline. A
  * backlog that can be served in time, or that a few users caused, is left to wait.
  *
- * <p>Under a sustained excess a long queue serves nobody more, so it is kept short. Only waiters in their first second are
- * skipped for that; an older one stays for as long as its deadline allows. See journal/hot-pods.md. Confined to the
- * scheduler's event loop.
+ * <p>Under a sustained excess a long queue serves nobody more, so it is kept short. That affects only waiters in their first
+ * second or with an anonymous copy; any other stays for as long as its deadline allows. See journal/permit-order.md.
+ * Confined to the scheduler's event loop.
  */
 final class LoadShedder {
     /** The time within which a waiter learns that it is skipped. */
@@ -102,7 +102,7 @@ final class LoadShedder {
         long nowNanos = clock.getMonotonicNanos();
         return nowNanos - waiter.joinedAtNanos < DECISION_NANOS
                 ? isSustained || !waiter.canWait(delayNanos + delayNanos / 4, nowNanos)
-                : !waiter.canWait(delayNanos, nowNanos);
+                : (isSustained && waiter.hasAnonymousCopy) || !waiter.canWait(delayNanos, nowNanos);
     }
 
     /** A waiter whose credential gets no permit is scheduled again, for an anonymous copy. */

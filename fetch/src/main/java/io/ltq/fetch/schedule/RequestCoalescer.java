@@ -88,6 +88,7 @@ final class RequestCoalescer {
         }
         boolean isContended = requestCount >= ANONYMOUS_ATTEMPT_THRESHOLD;
         Visibility visibility = history.getVisibility(waiter.url);
+        waiter.hasAnonymousCopy = visibility == Visibility.READABLE;
         if (visibility == Visibility.UNKNOWN) {
             PodResponse stored = findStored(waiter, CredentialScope.ANONYMOUS);
             if (waiter.acceptsAnonymousCopy) {

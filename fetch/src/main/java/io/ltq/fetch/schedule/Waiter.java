@@ -63,6 +63,9 @@ public final class Waiter {
     /** Set once an anonymous response could not stand in for the credential. */
     boolean requiresCredential;
 
+    /** Whether an anonymous copy is expected to exist, so that shedding still serves it. */
+    boolean hasAnonymousCopy;
+
     /** Set once the pod limit has prevented the request with its credential. */
     boolean acceptsAnonymousCopy;
 

@@ -106,6 +106,24 @@ class SaturatedPodTest {
                 .isLessThan(1500);
     }
 
+    /** The first readers fit their deadline, but a query that waits so long has no time for the document's links. */
+    @Test
+    void leavesNoLongWaitWhenAnExcessOfPublicDocumentsBegins() {
+        pods.revokeUniformOrigin();
+        pods.responder = arrival -> Reply.of(200, pods.random.nextInt(20, 400), "cache-control", "no-cache");
+
+        List<Demand> demands = new ArrayList<>();
+        while (pods.nowMs < 15_000) {
+            demands.addAll(pods.requestDocuments("user" + pods.nowMs, "/pod/", 1));
+            pods.runFor(20);
+        }
+        pods.runFor(12_000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(demands.stream().mapToLong(Demand::getWaitMs).max().orElseThrow())
+                .isLessThan(6000);
+    }
+
     @Test
     void readsNoCopyWhileThePodCanServeTheCredential() {
         pods.revokeUniformOrigin();
