@@ -66,3 +66,12 @@ The changed code's shares explain only about 2 of those 8 percent.
 - Samples right after short array copies suggested stalls behind AVX-512 masked stores. `-XX:UseAVX=2` and
   `-XX:ArrayOperationPartialInlineSize=0` each lowered the parser's best time by about 5%, too little to explain them.
 - Allocation stayed at 2.2 KB per document. Change 6 saves memory but no measurable time on the query's thread; its effect on pauses was not measured.
+
+## Only background work waits
+The batch timer delayed every level of a traversal by up to 40 ms, although only about one request in eight can add a row. Those responses now start a slice at once. Background
+responses and requests move together, every 1/24 of the query's age and at least every 100 ms. In `BatchingTest` the bound on a row's delay fell from 55 to 35 ms, which is the wait for a commit.
+
+More slices cost CPU: 5.0-5.6 against 4.4-5.2 µs per document in `InterleavedHomepagesBenchmark`, side by side on a busy machine. A query with only foreground requests is now batched only by its load.
+
+Prefetching the hash slot of a new link's URL, while the link is interned, gained nothing: 4.68, 4.46 and 4.78 µs against 4.48, 4.48 and 3.94 without, on a machine of its own. Loading is a third of the
+executor's time, spread over a dozen cache misses of which none exceeds 5%. A real gain would have to avoid interning and joining background documents until a row needs them.

@@ -41,3 +41,10 @@ the cold case in [executor-cost.md](executor-cost.md).
 
 The simulator gives nearly all documents the same prologue, which is the best case for both caches. Where consecutive documents declare different prefixes, both miss and are
 refilled; that case was not measured.
+
+## Graphs, and objects that are dropped
+TriG and N-Quads now use this parser too, since Community Solid Server labels TriG as Turtle. Only RDF/XML stays with Jena.
+
+Most triples of a document are dropped, but their objects were still expanded and copied. `ObjectSkipper` validates the usual forms in place. With a cache of short prefix
+names and one encoding of the URL instead of two, `ProjectionBenchmark` went from 1.90-2.08 to 1.54-1.71 µs per document (nine processes each, on a machine of its own), and allocation from 334 to
+271 bytes. The three were measured together. On a busy machine the difference was not visible.
