@@ -35,9 +35,9 @@ In those runs an owner scanned a body before it found the remote context. It now
 ## Agreement with Titanium
 `JsonLdFuzzTest` generates documents with scoped and remote contexts and every container. The first 3,000 gave 163 disagreements. Shrinking them left two
 errors of ours: the key of a type map is not relative to the base, and `@set` in a list container makes a nested list. The first fix of the second was wrong
-under type-scoped contexts. The rest were Titanium's, or deliberate:
+under type-scoped contexts. A run of 120,000 later caught a third, which an optimization had introduced: a repeated type applies its context twice. The rest were Titanium's, or deliberate:
 
-- It throws on `"@graph": {}`, and rejects `@reverse` after a reverse term but not before one.
+- It throws on `"@graph": {}`, reads a node reference in `@graph` without the type-scoped context, and rejects `@reverse` after a reverse term but not before one.
 - It turns an `@id` with a space, or one such as `@reserved`, into the base IRI, which invents a triple. The specification drops it.
 - It honours `@base` in a remote context if that is an array.
 - It rejects a node with two different indexes. No triple has an index, so we do not compare them.

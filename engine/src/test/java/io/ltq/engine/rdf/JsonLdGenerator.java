@@ -139,8 +139,8 @@ final class JsonLdGenerator {
         return joinMembers(members);
     }
 
-    private String generateNode(int depth, boolean hasContext) {
-        List<String> members = new ArrayList<>();
+    private String generateNode(int depth, boolean hasContext, String... fixedMembers) {
+        List<String> members = new ArrayList<>(List.of(fixedMembers));
         addSometimes(members, hasContext ? 1 : 8, "@context", () -> generateContext(1, true));
         addSometimes(members, 2, random.nextInt(3) == 0 ? "id" : "@id", () -> pickOne(IDS, random));
         addSometimes(
@@ -151,8 +151,9 @@ final class JsonLdGenerator {
         addProperties(members, depth);
         if (depth > 0) {
             Supplier<String> nodes = () -> repeatSometimes(() -> generateNode(depth - 1, false));
-            // Titanium fails on a @graph that is one empty object, and on a reverse term before @reverse.
-            addSometimes(members, 10, "@graph", () -> generateArray(() -> generateNode(depth - 1, false)));
+            // Titanium misreads a node in @graph that is empty or has only an identifier.
+            addSometimes(members, 10, "@graph", () -> repeatSometimes(() -> generateNode(depth - 1, false, "'urn:k': 1")));
+            // It also rejects @reverse after a reverse term.
             if (random.nextBoolean()) {
                 addSometimes(members, 5, "@reverse", () -> "{'urn:r': " + generateNode(depth - 1, false) + "}");
             } else {

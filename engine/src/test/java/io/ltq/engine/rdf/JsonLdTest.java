@@ -1,5 +1,7 @@
 package io.ltq.engine.rdf;
 
+import java.util.logging.Logger;
+import java.util.logging.Level;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +37,13 @@ class JsonLdTest {
             "{'@context': '/context', '@graph': [{'@id': 'g', '@graph': {'urn:p': 'a'}}, {'q': 1, '@included': {'urn:p': 'b'}}]}",
             "{'@context': '/context', '_:p': 1, 'urn:p': [{'@id': 'http://h.example/a/../.b#c'}]}",
             "[{'@context': '/context', '@index': 'i', 'urn:p': [{'@value': {'a': [1]}, '@type': '@json'}, {'@value': 'a', '@type': 'urn:t'}]}]");
+
+    /** The field keeps the logger and its level alive. */
+    private static final Logger TITANIUM_LOGGER = Logger.getLogger("com.apicatalog.jsonld");
+
+    static {
+        TITANIUM_LOGGER.setLevel(Level.OFF);
+    }
 
     @ParameterizedTest
     @ValueSource(
@@ -104,6 +113,7 @@ class JsonLdTest {
                     {'@context': {'l': {'@id': 'urn:l', '@container': '@list'}}, 'l': [[1], []]}|[] <urn:l> ((1) ()) .
                     {'@context': {'@type': {'@container': '@set'}, '@reserved': 'urn:r'}, '@type': 'urn:T'}|[] a <urn:T> .
                     {'@context': '/c', '@id': 'a', 'p': [{'@id': '@reserved'}, {'@id': 'a b'}], 'q': 1}|<a> <urn:q> 1 .
+                    {'@context': {'T': {'@id': 'urn:T', '@context': {'@base': 's/'}}}, '@id': 'a', '@type': ['T', 'T']}|<s/s/a> a <urn:T> .
                     {'@id': '_:a b', 'urn:p': [{'@id': '_:a_20b'}, {'@id': '_:a b'}]}|_:a <urn:p> _:b, _:a .
                     {'urn:p': [{'@value': 'a', '@language': 'a b'}, {'@value': 'b', '@language': 'EN-us'}]}|[] <urn:p> 'b'@en-US .
                     {'urn:p': [-0, -1e21, 12345678901234567890]}|[] <urn:p> 0, -1.0E21, 12345678901234567890 .

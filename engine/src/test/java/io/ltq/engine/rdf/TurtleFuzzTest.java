@@ -105,7 +105,8 @@ class TurtleFuzzTest {
                 return;
             }
             String text = new String(body, UTF_8);
-            parseWithoutWarnings(text).ifPresent(expected -> {
+            // Unlike RFC 3986, Jena keeps a dot segment before a path that starts with two slashes.
+            parseWithoutWarnings(text).filter(graph -> !graph.toString().contains("/.//")).ifPresent(expected -> {
                 parsed.assertIsomorphicTo(expected, seed + "\n" + text);
                 comparedCount.incrementAndGet();
             });

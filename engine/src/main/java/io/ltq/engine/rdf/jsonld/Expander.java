@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf.jsonld;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static io.ltq.engine.rdf.jsonld.ItemSink.FREE_FLOATING;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
 import static io.ltq.engine.rdf.jsonld.ObjectKeywords.toMask;
@@ -134,19 +135,21 @@ final class Expander {
 
     /** Applies the scoped contexts of the object's types, in the lexicographic order of the types. */
     private ActiveContext applyTypeScopes(ActiveContext typeContext, int object) {
-        Map<byte[], Integer> tokensByType = new TreeMap<>(Arrays::compareUnsigned);
+        Map<byte[], IntArrayList> tokensByType = new TreeMap<>(Arrays::compareUnsigned);
         for (int key = object + 1, end = tape.skipToken(object); key < end; key = tape.skipMember(key)) {
             if (tape.findKey(typeContext, key).keyword == Keyword.TYPE) {
                 for (int type = tape.getFirstItem(key + 1); type < tape.skipMember(key); type++) {
                     if (tape.findKey(typeContext, type).scopedContext != null) {
-                        tokensByType.put(tape.copyText(type), type);
+                        tokensByType.computeIfAbsent(tape.copyText(type), text -> new IntArrayList()).add(type);
                     }
                 }
             }
         }
         ActiveContext context = typeContext;
-        for (int type : tokensByType.values()) {
-            context = processor.applyScoped(context, tape.findKey(typeContext, type), Scope.TYPE, type);
+        for (IntArrayList repetitions : tokensByType.values()) {
+            for (int type : repetitions) {
+                context = processor.applyScoped(context, tape.findKey(typeContext, type), Scope.TYPE, type);
+            }
         }
         return context;
     }
