@@ -48,3 +48,6 @@ TriG and N-Quads now use this parser too, since Community Solid Server labels Tr
 Most triples of a document are dropped, but their objects were still expanded and copied. `ObjectSkipper` validates the usual forms in place. With a cache of short prefix
 names and one encoding of the URL instead of two, `ProjectionBenchmark` went from 1.90-2.08 to 1.54-1.71 µs per document (nine processes each, on a machine of its own), and allocation from 334 to
 271 bytes. The three were measured together. On a busy machine the difference was not visible.
+
+150,000 mutated documents showed two differences from Jena, both in IRI resolution. Jena keeps `/.` before a path that starts with `//`, against RFC 3986. This parser keeps the dot
+segments of a path without a leading slash, as under a `urn:` base, where RFC 3986 removes them.

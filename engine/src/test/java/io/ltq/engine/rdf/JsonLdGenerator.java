@@ -152,12 +152,13 @@ final class JsonLdGenerator {
         if (depth > 0) {
             Supplier<String> nodes = () -> repeatSometimes(() -> generateNode(depth - 1, false));
             // Titanium misreads a node in @graph that is empty or has only an identifier.
-            addSometimes(members, 10, "@graph", () -> repeatSometimes(() -> generateNode(depth - 1, false, "'urn:k': 1")));
-            // It also rejects @reverse after a reverse term.
+            addSometimes(
+                    members, 10, "@graph", () -> repeatSometimes(() -> generateNode(depth - 1, false, "'urn:k': 1")));
+            // It also rejects @reverse after a reverse term, and overlooks a reverse term without values.
             if (random.nextBoolean()) {
                 addSometimes(members, 5, "@reverse", () -> "{'urn:r': " + generateNode(depth - 1, false) + "}");
             } else {
-                addSometimes(members, 5, "reverse", nodes);
+                addSometimes(members, 5, "reverse", () -> generateNode(depth - 1, false));
             }
             addSometimes(members, 12, "@included", () -> "{'urn:i': 1, 'urn:j': " + generateValue(depth - 1) + "}");
             addSometimes(members, 10, "graph", nodes);

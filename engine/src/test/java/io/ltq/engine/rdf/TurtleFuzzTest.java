@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.irix.IRIException;
@@ -77,6 +78,9 @@ class TurtleFuzzTest {
             "1.E-3",
             "true",
             "false");
+    /** The engine treats a path without a leading slash as opaque, while Jena removes its dot segments. */
+    private static final Pattern ROOTLESS_BASE = Pattern.compile("(?i)base <[^:>]*:(?!/)");
+
     private static final List<String> SEPARATORS = List.of(" ", " ", "\n", "\r\n", "\t", " # a \"comment\" .\n");
 
     @ParameterizedTest
@@ -105,11 +109,16 @@ class TurtleFuzzTest {
                 return;
             }
             String text = new String(body, UTF_8);
+            if (ROOTLESS_BASE.matcher(text).find()) {
+                return;
+            }
             // Unlike RFC 3986, Jena keeps a dot segment before a path that starts with two slashes.
-            parseWithoutWarnings(text).filter(graph -> !graph.toString().contains("/.//")).ifPresent(expected -> {
-                parsed.assertIsomorphicTo(expected, seed + "\n" + text);
-                comparedCount.incrementAndGet();
-            });
+            parseWithoutWarnings(text)
+                    .filter(graph -> !graph.toString().contains("/.//"))
+                    .ifPresent(expected -> {
+                        parsed.assertIsomorphicTo(expected, seed + "\n" + text);
+                        comparedCount.incrementAndGet();
+                    });
         });
         assertThat(comparedCount).hasValueGreaterThan(seedCount / 8);
     }

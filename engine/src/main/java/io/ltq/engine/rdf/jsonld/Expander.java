@@ -1,6 +1,5 @@
 package io.ltq.engine.rdf.jsonld;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static io.ltq.engine.rdf.jsonld.ItemSink.FREE_FLOATING;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
 import static io.ltq.engine.rdf.jsonld.ObjectKeywords.toMask;
@@ -13,6 +12,7 @@ import io.ltq.engine.rdf.jsonld.ContextProcessor.Scope;
 import io.ltq.engine.rdf.jsonld.TermStack.ItemKind;
 import io.ltq.engine.rdf.jsonld.TermStack.Relativity;
 import io.ltq.engine.rdf.jsonld.TermStack.Term;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -140,7 +140,9 @@ final class Expander {
             if (tape.findKey(typeContext, key).keyword == Keyword.TYPE) {
                 for (int type = tape.getFirstItem(key + 1); type < tape.skipMember(key); type++) {
                     if (tape.findKey(typeContext, type).scopedContext != null) {
-                        tokensByType.computeIfAbsent(tape.copyText(type), text -> new IntArrayList()).add(type);
+                        tokensByType
+                                .computeIfAbsent(tape.copyText(type), text -> new IntArrayList())
+                                .add(type);
                     }
                 }
             }
