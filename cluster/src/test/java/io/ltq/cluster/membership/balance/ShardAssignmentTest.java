@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardAssignmentTest {
     private static final int ORIGIN_COUNT = 64;
-    private static final int NODE_COUNT = 60;
+    private static final int MEMBER_COUNT = 60;
     private static final int REQUEST_COUNT = 480_000;
 
     private final PodLocator locator = PodLocator.of(new FetchPolicy(
@@ -35,7 +35,7 @@ class ShardAssignmentTest {
     private final Map<String, Double> weights = new LinkedHashMap<>();
 
     ShardAssignmentTest() {
-        IntStream.range(0, NODE_COUNT).forEach(index -> weights.put("node-" + index, 1.0));
+        IntStream.range(0, MEMBER_COUNT).forEach(index -> weights.put("node-" + index, 1.0));
     }
 
     @Test
@@ -48,7 +48,7 @@ class ShardAssignmentTest {
                 .forEach(pod -> originsByNodeId
                         .computeIfAbsent(nodeIds[getShard(pod, this::getEqualOrigin)], nodeId -> new HashSet<>())
                         .add(getEqualOrigin(pod)));
-        assertThat(originsByNodeId.values()).hasSize(NODE_COUNT).allMatch(origins -> origins.size() <= 3);
+        assertThat(originsByNodeId.values()).hasSize(MEMBER_COUNT).allMatch(origins -> origins.size() <= 3);
         assertThat(computeShares(table, this::getEqualOrigin).values()).allMatch(share -> Math.abs(share - 1) < 0.1);
     }
 
@@ -85,7 +85,7 @@ class ShardAssignmentTest {
         String[] before = table.toNodeIds();
         String[] after = revised.toNodeIds();
         assertThat(IntStream.range(0, SHARD_COUNT).filter(shard -> !Objects.equals(before[shard], after[shard])))
-                .hasSizeLessThan(SHARD_COUNT / 2 / NODE_COUNT * 3 / 2);
+                .hasSizeLessThan(SHARD_COUNT / 2 / MEMBER_COUNT * 3 / 2);
     }
 
     @Test
@@ -115,7 +115,7 @@ class ShardAssignmentTest {
         table.ranges()
                 .forEach(range -> IntStream.range(range.firstShard(), range.endShard())
                         .forEach(shard -> shares.merge(
-                                range.nodeId(), (double) counts[shard] * NODE_COUNT / REQUEST_COUNT, Double::sum)));
+                                range.nodeId(), (double) counts[shard] * MEMBER_COUNT / REQUEST_COUNT, Double::sum)));
         return shares;
     }
 
