@@ -1,7 +1,9 @@
 package io.ltq.fetch;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -18,6 +20,18 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Selects Netty's transport for the whole process: epoll where its native library loads, else NIO. */
 public final class Transports {
+    private static final SocketFactory SYSTEM_SOCKETS = new SocketFactory() {
+        @Override
+        public Channel createSocket() {
+            return isEpoll() ? new EpollSocketChannel() : new NioSocketChannel();
+        }
+
+        @Override
+        public ServerChannel createServerSocket() {
+            return isEpoll() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        }
+    };
+
     private Transports() {}
 
     public static boolean isEpoll() {
@@ -30,6 +44,11 @@ public final class Transports {
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
                 isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Returns the factory of the sockets that {@code eventLoops} can serve. */
+    public static SocketFactory getSocketFactory(EventLoopGroup eventLoops) {
+        return eventLoops instanceof SocketFactory factory ? factory : SYSTEM_SOCKETS;
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {

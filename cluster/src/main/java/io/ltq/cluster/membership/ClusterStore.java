@@ -32,4 +32,7 @@ interface ClusterStore {
      */
     CompletableFuture<Boolean> replaceView(
             ClusterView expected, ClusterView next, Map<Integer, Integer> expectedHeartbeatVersions);
+
+    /** Ends the connections to the storage. */
+    default void close() {}
 }

@@ -39,6 +39,11 @@ final class ZooKeeperClusterStore implements ClusterStore {
 
     /** Also sets a watch, which only makes a change known sooner than the next rejected renewal would. */
     @Override
+    public void close() {
+        sessions.close();
+    }
+
+    @Override
     public CompletableFuture<ClusterView> readView() {
         CompletableFuture<ClusterView> view = sessions.submitOperation((client, response) -> client.getData(
                 VIEW_PATH,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -32,12 +33,9 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
 
     private final JoinPlanner settings;
     private final TimeSource time;
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1,
-            new DefaultThreadFactory("ltq-membership", true, Thread.MAX_PRIORITY),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledExecutorService thread;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final CoordinatorSessions sessions;
+    private final ClusterStore store;
     private final MembershipProtocol protocol;
     private final LeaseAuthority authority;
     private volatile List<Member> members = List.of();
@@ -50,12 +48,28 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
             MembershipConfig config,
             CoordinatorClients clients,
             TimeSource time) {
-        this.settings = new JoinPlanner(self, startupPolicy, config);
+        this(
+                new JoinPlanner(self, startupPolicy, config),
+                time,
+                new ScheduledThreadPoolExecutor(
+                        1,
+                        new DefaultThreadFactory("ltq-membership", true, Thread.MAX_PRIORITY),
+                        new ThreadPoolExecutor.DiscardPolicy()),
+                owner -> new ZooKeeperClusterStore(
+                        new CoordinatorSessions(clients, owner.thread, time, owner::refreshView), owner::getPolicy));
+    }
+
+    ZooKeeperMembership(
+            JoinPlanner settings,
+            TimeSource time,
+            ScheduledExecutorService thread,
+            Function<ZooKeeperMembership, ClusterStore> storeFactory) {
+        this.settings = settings;
         this.time = time;
-        this.policy = new VersionedPolicy(0, startupPolicy);
-        this.sessions = new CoordinatorSessions(clients, thread, time, this::refreshView);
-        this.protocol = new MembershipProtocol(
-                settings, new ZooKeeperClusterStore(sessions, this::getPolicy), time, this::publishView);
+        this.thread = thread;
+        this.policy = new VersionedPolicy(0, settings.startupPolicy());
+        this.store = storeFactory.apply(this);
+        this.protocol = new MembershipProtocol(settings, store, time, this::publishView);
         this.authority = protocol.getAuthority();
     }
 
@@ -177,7 +191,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     @Override
     public void close() {
         thread.execute(() -> {
-            sessions.close();
+            store.close();
             thread.shutdownNow();
         });
     }

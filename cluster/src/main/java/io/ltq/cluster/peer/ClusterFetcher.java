@@ -63,7 +63,10 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
         TransportContext context =
                 new TransportContext(membership, loadSupplier, new PeerCounters(), backgroundExecutor, time);
         ClusterFetcher fetcher = new ClusterFetcher(config, context, localFetcher, eventLoops);
-        fetcher.port = fetcher.network.start(fetcher.router::processChanges);
+        fetcher.port = fetcher.network.start(() -> {
+            fetcher.router.processChanges();
+            fetcher.localFetcher.closeExpiredSessions();
+        });
         return fetcher;
     }
 

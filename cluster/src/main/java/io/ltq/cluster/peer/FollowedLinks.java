@@ -1,7 +1,7 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.engine.spi.FetchResult;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class FollowedLinks {
     private final Map<String, Link> unclaimedLinksByUrl = new ConcurrentHashMap<>();
 
     /** Guarded by this. */
-    private final Map<Key, Link> openLinks = new HashMap<>();
+    private final Map<Key, Link> openLinks = new LinkedHashMap<>();
 
     FollowedLinks(ClusterSession session) {
         this.session = session;

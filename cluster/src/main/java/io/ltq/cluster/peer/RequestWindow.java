@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import io.ltq.engine.spi.FetchPriority;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -43,7 +43,7 @@ final class RequestWindow {
 
     // Guarded by this.
     private final Queue<QueuedRequest> queue = new PriorityQueue<>(QUEUE_ORDER);
-    private final Map<ClusterSession, Integer> queuedCountsBySession = new HashMap<>();
+    private final Map<ClusterSession, Integer> queuedCountsBySession = new LinkedHashMap<>();
     private volatile int queuedCount;
 
     RequestWindow(int executorCount) {

@@ -6,6 +6,7 @@ import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -21,8 +22,8 @@ final class BacklogMonitor {
     private static final int MAX_UNREGULATED_WAITING_COUNT = 10_000;
 
     private final PodHttpClient client;
-    private final Set<OriginPool> monitoredPools = new HashSet<>();
-    private final Set<OriginPool> namedPools = new HashSet<>();
+    private final Set<OriginPool> monitoredPools = new LinkedHashSet<>();
+    private final Set<OriginPool> namedPools = new LinkedHashSet<>();
     private long lastReviewNanos;
 
     BacklogMonitor(PodHttpClient client) {

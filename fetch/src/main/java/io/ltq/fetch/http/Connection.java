@@ -1,22 +1,19 @@
 package io.ltq.fetch.http;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.SendAuthority;
-import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +26,10 @@ abstract class Connection {
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    /** Linux counts it from the first retransmission, and then drops the connection even while this process is paused. */
-    private static final int TCP_USER_TIMEOUT_MS = (int)
-            NANOSECONDS.toMillis(SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpState.MIN_RETRANSMISSION_TIMEOUT_NANOS);
-
     final PodHttpClient client;
     final OriginPool pool;
     final Channel channel;
+    final @Nullable TcpControl tcp;
     /** Completes when the connection can take requests. */
     final CompletableFuture<Connection> readiness = new CompletableFuture<>();
 
@@ -53,8 +47,9 @@ abstract class Connection {
         this.client = pool.client;
         this.pool = pool;
         this.channel = channel;
-        if (Transports.isEpoll()) {
-            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MS);
+        tcp = TcpControl.of(channel);
+        if (tcp != null) {
+            tcp.setUserTimeout(SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpState.MIN_RETRANSMISSION_TIMEOUT_NANOS);
         }
     }
 
@@ -82,6 +77,14 @@ abstract class Connection {
 
     /** Fails the open transfers of this closed connection. */
     abstract void failTransfers(Failure failure);
+
+    /** Returns null if the transport does not report it. */
+    final @Nullable TcpState readTcpState() {
+        if (tcp == null) {
+            return null;
+        }
+        return channel.isActive() ? tcp.readState() : TcpState.CLOSED;
+    }
 
     final boolean isClosed() {
         return closed;

@@ -8,6 +8,7 @@ import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -50,7 +51,7 @@ public final class Connector implements AutoCloseable {
         this.resources = resources;
         bootstrap = new Bootstrap()
                 .group(eventLoop)
-                .channel(Transports.getSocketChannelClass())
+                .channelFactory((ChannelFactory<Channel>) Transports.getSocketFactory(eventLoop)::createSocket)
                 .disableResolver()
                 // Closing, also by the death of this process, discards what the kernel would otherwise retransmit.
                 .option(ChannelOption.SO_LINGER, 0);

@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
 import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
-import io.netty.channel.epoll.EpollSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,24 +54,25 @@ final class Http1Evidence extends ConnectionEvidence {
         if (connection.isWriteBlocked()) {
             return;
         }
-        long ageNanos = connection.channel instanceof EpollSocketChannel socket
-                ? TcpState.getAcknowledgementAgeNanos(socket)
-                : nowNanos - request.sentNanos;
-        if (ageNanos != TcpState.UNACKNOWLEDGED) {
-            request.confirmArrival(nowNanos - ageNanos);
+        TcpState state = connection.readTcpState();
+        if (state == null) {
+            request.confirmArrival(request.sentNanos);
+        } else if (state.acknowledged()) {
+            request.confirmArrival(nowNanos - state.acknowledgementAgeNanos());
         }
     }
 
     @Override
     boolean verifyRoundTrip(long sinceNanos, long nowNanos) {
-        if (!(connection.channel instanceof EpollSocketChannel socket)) {
+        TcpState state = connection.readTcpState();
+        if (state == null) {
             return true;
         }
         // After slow round trips the server's TCP repeats a lost response late, which neither kind of evidence shows.
-        if (nowNanos < sinceNanos + TcpState.getMaxRoundTripNanos(socket)) {
+        if (nowNanos < sinceNanos + state.getMaxRoundTripNanos()) {
             return false;
         }
-        boolean verified = origin.hasRoundTripSince(sinceNanos) || TcpState.hasRecentAcknowledgement(socket);
+        boolean verified = origin.hasRoundTripSince(sinceNanos) || state.hasRecentAcknowledgement();
         setProbing(!verified, nowNanos);
         return verified;
     }
@@ -100,8 +100,10 @@ final class Http1Evidence extends ConnectionEvidence {
     }
 
     private void setProbing(boolean enabled, long nowNanos) {
-        if (isReactionDue() != enabled && connection.channel instanceof EpollSocketChannel socket) {
-            TcpState.setProbing(socket, enabled);
+        if (isReactionDue() != enabled && connection.tcp != null) {
+            if (connection.channel.isActive()) {
+                connection.tcp.setProbing(enabled);
+            }
             if (enabled) {
                 expectReaction(nowNanos);
             } else {

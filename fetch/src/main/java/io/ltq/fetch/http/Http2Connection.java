@@ -11,7 +11,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -306,9 +305,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
      * that a successor holds back covers. See journal/pod-permits.md.
      */
     private long getSendableBytes() {
-        return !evidence.isConfirmingPromptly(client.clock.getNanos()) && channel instanceof EpollSocketChannel socket
-                ? TcpState.getSendableBytes(socket)
-                : Long.MAX_VALUE;
+        TcpState state = evidence.isConfirmingPromptly(client.clock.getNanos()) ? null : readTcpState();
+        return state == null ? Long.MAX_VALUE : state.getSendableBytes();
     }
 
     private void resumeIfWindowLimited() {

@@ -3,7 +3,6 @@ package io.ltq.fetch.http;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.ArrayDeque;
 
 /**
@@ -120,9 +119,8 @@ final class Http2Evidence extends ConnectionEvidence {
     @Override
     long measureSilenceNanos(long nowNanos) {
         long silenceNanos = getSilenceNanos(this, nowNanos);
-        return silenceNanos > TRANSIT_NANOS && connection.channel instanceof EpollSocketChannel socket
-                ? silenceNanos - 2 * TcpState.getMaxRoundTripNanos(socket)
-                : silenceNanos;
+        TcpState state = silenceNanos > TRANSIT_NANOS ? connection.readTcpState() : null;
+        return state == null ? silenceNanos : silenceNanos - 2 * state.getMaxRoundTripNanos();
     }
 
     @Override
@@ -131,9 +129,8 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     private boolean isAcknowledgedByHost() {
-        return !connection.isWriteBlocked()
-                && connection.channel instanceof EpollSocketChannel socket
-                && TcpState.getAcknowledgementAgeNanos(socket) != TcpState.UNACKNOWLEDGED;
+        TcpState state = connection.isWriteBlocked() ? null : connection.readTcpState();
+        return state != null && state.acknowledged();
     }
 
     private void sendPing(long nowNanos) {

@@ -18,7 +18,7 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,10 +63,10 @@ public final class PodHttpClient implements AutoCloseable {
     /** Pools that need a connection and may not open it yet, or that are unused and may not be removed yet. */
     private final ObjectLinkedOpenHashSet<OriginPool> waitingPools = new ObjectLinkedOpenHashSet<>();
 
-    private final Set<Connection> connections = new HashSet<>();
-    private final Set<Connection> blockedConnections = new HashSet<>();
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final Set<Connection> blockedConnections = new LinkedHashSet<>();
     /** The connections that may have requests whose arrival is unconfirmed. */
-    private final Set<Http2Connection> monitoredConnections = new HashSet<>();
+    private final Set<Http2Connection> monitoredConnections = new LinkedHashSet<>();
 
     private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();

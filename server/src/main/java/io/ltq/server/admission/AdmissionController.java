@@ -11,14 +11,11 @@ import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
@@ -48,7 +45,8 @@ public final class AdmissionController implements AutoCloseable {
 
         /** Wraps the query's fetch session; see {@link RegulatedSession}. */
         public FetchSession regulateSession(FetchSession session) {
-            return new RegulatedSession(session, ticket::isThrottled, throttle, overloadClock, System::nanoTime);
+            return new RegulatedSession(
+                    session, ticket::isThrottled, throttle, overloadClock, machine.time()::getNanos);
         }
 
         /** Accounts for {@code query} until it stops. */
@@ -71,25 +69,30 @@ public final class AdmissionController implements AutoCloseable {
 
     private final AdmissionPolicy policy;
     private final QueueMonitor queues;
-    private final CpuMonitor cpu;
+    private final Machine machine;
     private final WorkThrottle throttle;
     private final OverloadClock overloadClock = new OverloadClock();
     private final LoadSources sources;
     private final Map<Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService sampler =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true));
+    private final ScheduledExecutorService sampler;
     private final AtomicLongArray refusalCounts = new AtomicLongArray(Refusal.values().length);
     private volatile List<Peer> readyPeers = List.of();
-    private long lastSampleNanos = System.nanoTime();
+    private long lastSampleNanos;
 
     /** Starts sampling. {@code maxUtilization} is the share of the CPU that queries may use on average. */
     public AdmissionController(LoadSources sources, double maxUtilization) {
+        this(sources, maxUtilization, Machine.ofProcess());
+    }
+
+    public AdmissionController(LoadSources sources, double maxUtilization, Machine machine) {
         this.sources = sources;
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        policy = new AdmissionPolicy(coreCount, sources.queryLoops().size(), maxUtilization);
-        queues = new QueueMonitor(sources, policy::getWindowRate, System::nanoTime);
-        throttle = new WorkThrottle(policy.getSpareRate(), System.nanoTime());
-        cpu = new CpuMonitor(coreCount);
+        this.machine = machine;
+        sampler = machine.sampler();
+        lastSampleNanos = machine.time().getNanos();
+        policy = new AdmissionPolicy(machine.coreCount(), sources.queryLoops().size(), maxUtilization);
+        queues = new QueueMonitor(sources, policy::getWindowRate, machine.time()::getNanos);
+        throttle = new WorkThrottle(policy.getSpareRate(), machine.time().getNanos());
+
         sampler.scheduleWithFixedDelay(queues::submitProbes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         sampler.scheduleWithFixedDelay(
                 this::runSampler, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -108,7 +111,7 @@ public final class AdmissionController implements AutoCloseable {
 
     /** Returns a peer that should run {@code submission} instead of this node, or null. */
     public @Nullable Member findLessLoadedPeer(Submission submission) {
-        Peer peer = policy.selectPeer(submission, readyPeers, Peer::report, ThreadLocalRandom.current());
+        Peer peer = policy.selectPeer(submission, readyPeers, Peer::report, machine.random());
         return peer == null ? null : peer.member();
     }
 
@@ -211,7 +214,7 @@ public final class AdmissionController implements AutoCloseable {
 
     private void runSampler() {
         try {
-            long nowNanos = System.nanoTime();
+            long nowNanos = machine.time().getNanos();
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
             sampleQueries();
@@ -236,7 +239,7 @@ public final class AdmissionController implements AutoCloseable {
         readyPeers = listReadyPeers(sources.peerLoads().get());
         LoadSample sample = new LoadSample(
                 intervalSeconds,
-                cpu.sampleUtilization(intervalSeconds),
+                machine.cpuUtilization().applyAsDouble(intervalSeconds),
                 queues.sampleQueues(intervalSeconds),
                 sources.memoryUtilization().getAsDouble(),
                 sources.poolDelayedQueryCount().getAsInt());

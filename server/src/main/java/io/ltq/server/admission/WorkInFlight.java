@@ -2,13 +2,13 @@ package io.ltq.server.admission;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
 /** The tickets of one node and the sums of their work. A ticket changes only while it is removed. Not thread-safe. */
 final class WorkInFlight {
-    private final Set<Ticket> tickets = new HashSet<>();
+    private final Set<Ticket> tickets = new LinkedHashSet<>();
     private final Map<String, Long> workByUser = new HashMap<>();
     private long foregroundWork;
     private long backgroundWork;

@@ -2,7 +2,6 @@ package io.ltq.cluster.peer.replay;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Scheduler;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.primitives.Ints;
 import io.ltq.cluster.peer.LocalFetcher;
@@ -38,7 +37,7 @@ public final class ReplayingFetcher implements LocalFetcher {
         sessionsByQueryHash = Caffeine.newBuilder()
                 .ticker(ticker)
                 .expireAfterWrite(RETENTION)
-                .scheduler(Scheduler.systemScheduler())
+                .executor(Runnable::run)
                 .maximumWeight(MAX_BYTES)
                 .weigher((Long queryHash, RetainedSession session) -> Ints.saturatedCast(session.reserveBytes()))
                 .removalListener((queryHash, session, cause) ->
@@ -49,6 +48,11 @@ public final class ReplayingFetcher implements LocalFetcher {
     /** Keeps {@code session} for {@link #RETENTION}, and then closes it. */
     public void retainSession(RetainedSession session) {
         sessionsByQueryHash.put(session.getContext().queryHash(), session);
+    }
+
+    /** Closes the sessions that have expired. To be called periodically. */
+    public void closeExpiredSessions() {
+        sessionsByQueryHash.cleanUp();
     }
 
     @Override

@@ -8,20 +8,24 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -55,7 +59,8 @@ final class PeerSockets implements AutoCloseable {
     int bindPort(Function<Channel, ChannelHandler> handlerFactory) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
-                .channel(Transports.getServerSocketChannelClass())
+                .channelFactory(
+                        (ChannelFactory<ServerChannel>) Transports.getSocketFactory(eventLoops)::createServerSocket)
                 .childHandler(createInitializer(serverTls, handlerFactory))
                 .bind(config.bindHost(), config.port())
                 .awaitUninterruptibly();
@@ -73,9 +78,11 @@ final class PeerSockets implements AutoCloseable {
     CompletableFuture<Void> connectTo(Member member, Function<Channel, ChannelHandler> handlerFactory) {
         CompletableFuture<Void> closed = new CompletableFuture<>();
         // Resolving a host name blocks, so it stays off the event loops.
-        resolverThreads.execute(() -> new Bootstrap()
+        Executor resolver =
+                NetUtil.createByteArrayFromIpAddressString(member.host()) == null ? resolverThreads : Runnable::run;
+        resolver.execute(() -> new Bootstrap()
                 .group(eventLoops)
-                .channel(Transports.getSocketChannelClass())
+                .channelFactory((ChannelFactory<Channel>) Transports.getSocketFactory(eventLoops)::createSocket)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(createInitializer(clientTls, handlerFactory))
