@@ -12,7 +12,7 @@ answers it with a service description whose endpoint is `<>`, which keeps the pa
 system tests would have lacked crash points, so the existing tests now use the checker of `ltq verify` and all six rules.
 Seed 10575 then disagreed about a path under `within`. The checker stepped into an out-of-scope term's document if a
 redirect had reached that document earlier, so its result depended on its own order of expansion. The engine never steps
-into it, which is independent of order. The checker now does the same, and docs/reachability.md states the case.
+into it, which is independent of order. The checker now does the same, and docs/apps/reachability.md states the case.
 
 **SolidBench's complex templates.** Under the `solid` rule `?message a ?type` follows class IRIs, so six answers are partial
 when www.w3.org is blocked. The checker rejects complex 1 and 12 at their first row, whose `GROUP_CONCAT` values have the

@@ -30,7 +30,7 @@ Owners have no remote contexts, because those are fetched with the query's crede
 | The same with a remote context of 2,500 terms | 279, 298, 270 | 22, 28, 23 |
 | 20 KB with that context | 2,320, 2,416, 2,292 | 238, 281, 263 |
 
-In those runs an owner scanned a body before it found the remote context. It now looks at the first bytes; docs/documents.md has the resulting figures.
+In those runs an owner scanned a body before it found the remote context. It now looks at the first bytes; docs/apps/documents.md has the resulting figures.
 
 ## Agreement with Titanium
 `JsonLdFuzzTest` generates documents with scoped and remote contexts and every container. The first 3,000 gave 163 disagreements. Shrinking them left two

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The workload fixes sizes and shares (docs/simulator.md) but not the graph. At 400 homepages a second, 2 million pods
+The workload fixes sizes and shares (docs/development/simulator.md) but not the graph. At 400 homepages a second, 2 million pods
 receive 2 reads a second each on average, and an engine can use about 8.2 of a pod's 10 requests, because it holds a
 permit for a second after the response began. Under heavy-tailed popularity, most graphs with the right sizes therefore
 saturate thousands of pods, and a benchmark on them would measure the graph. The graph must also be a pure function of

@@ -3,7 +3,7 @@ package io.ltq.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/http-api.md.
+ * One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/apps/http-api.md.
  *
  * @param speculative true if the {@code demand} rule does not demand this URL over the documents read, else null
  */

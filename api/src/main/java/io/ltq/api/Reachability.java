@@ -17,7 +17,7 @@ public record Reachability(
         @Nullable String path,
         @Nullable List<String> within,
         @Nullable List<String> linkQueries) {
-    /** The rules, as defined in docs/reachability.md. */
+    /** The rules, as defined in docs/apps/reachability.md. */
     public enum Rule implements WireNamed {
         PATH,
         QUERY,

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** Keeps docs/configuration.md and the example files in deploy/ consistent with the commands. */
+/** Keeps docs/operations/configuration.md and the example files in deploy/ consistent with the commands. */
 class ConfigurationReferenceTest {
     private static final Path HOME = Path.of(System.getProperty("ltq.home"));
     private static final Pattern OPTION_NAME = Pattern.compile("--\\w[\\w-]*");
@@ -23,7 +23,7 @@ class ConfigurationReferenceTest {
     @ParameterizedTest
     @CsvSource({"node, Node", "coordinator, Coordinator"})
     void referenceListsExactlyTheOptionsOfCommand(String command, String heading) throws IOException {
-        Stream<String> documentedNames = Files.readAllLines(HOME.resolve("docs/configuration.md")).stream()
+        Stream<String> documentedNames = Files.readAllLines(HOME.resolve("docs/operations/configuration.md")).stream()
                 .dropWhile(line -> !line.equals("## " + heading))
                 .skip(1)
                 .takeWhile(line -> !line.startsWith("## "))

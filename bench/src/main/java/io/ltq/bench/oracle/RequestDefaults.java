@@ -9,7 +9,7 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
 
-/** Applies the defaults of docs/reachability.md to a request. */
+/** Applies the defaults of docs/apps/reachability.md to a request. */
 public final class RequestDefaults {
     private final QueryRequest request;
     private final Query query;

@@ -8,7 +8,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
 
-/** The predicates that docs/reachability.md names. */
+/** The predicates that docs/apps/reachability.md names. */
 final class Vocabulary {
     private static final String SOLID = "http://www.w3.org/ns/solid/terms#";
     private static final String PIM = "http://www.w3.org/ns/pim/space#";

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Measures the world against each row of the table in docs/simulator.md, and prints the measurements. */
+/** Measures the world against each row of the table in docs/development/simulator.md, and prints the measurements. */
 class ReferenceWorkloadTest {
     private static final World WORLD = createWorld();
     private static final List<HomepageSample> HOMEPAGES =

@@ -32,7 +32,10 @@ class DistributionTest {
 
         assertThat(output).contains("?authorName", "Verified: the rows");
         assertThat(Stream.of(
-                        "LICENSE", "docs/operations.md", "deploy/ltq-node.service", "examples/queries/homepage.rq"))
+                        "LICENSE",
+                        "docs/operations/deployment.md",
+                        "deploy/ltq-node.service",
+                        "examples/queries/homepage.rq"))
                 .allSatisfy(file -> assertThat(home.resolve(file)).isNotEmptyFile());
         assertThat(ProcessHandle.allProcesses())
                 .noneMatch(process -> process.info().commandLine().orElse("").contains(home.toString()));
