@@ -7,7 +7,7 @@ on other nodes. A threshold on measured CPU therefore accepts a whole burst. A l
 7 homepages and 1,000 one-document queries a second on a node. Poisson arrivals at 75% of capacity may get at most 0.1%
 `busy`, and under overload the accepted queries must not slow down.
 
-[docs/operations/admission.md](../docs/operations/admission.md) describes the result.
+[The manual](../docs/development/design.md#admission) describes the result.
 
 ## Regulating delay
 

@@ -47,7 +47,7 @@ In the last row the first of 20 posts loses against the first of thousands. Thro
 
 Compiling takes about 4 ms instead of 2. The guess that the executor would get much cheaper was wrong: its cost is the posts, each in a slice with cold
 caches, and not the likes. The gain is in the requests. Where there is little to prune, guards are a loss for the executor: 31 ms instead of
-12-14 ms in `few-reactions`, in a later and slower session. Three of the eight guards follow backward chains and never release anything here. Deferring a
+12-14 ms in `few-reactions`, in a later and slower series of runs. Three of the eight guards follow backward chains and never release anything here. Deferring a
 guard until the walk holds a link of its last step is the next thing to try.
 
 The hub first failed with `memory_limit_exceeded`: 47,000 posts bring some 600,000 links that stay held.

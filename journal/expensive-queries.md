@@ -3,7 +3,7 @@
 ## Problem
 
 Fifty queries through the hub, a burst of a new template, or a burst of cross products each hurt other queries or themselves.
-[docs/operations/admission.md](../docs/operations/admission.md) describes the result, and [admission.md](admission.md) the rate limit beneath it.
+[The manual](../docs/development/design.md#admission) describes the result, and [admission.md](admission.md) the rate limit beneath it.
 
 Every timing here is one run on a machine whose cores other processes also used. They are diagnosis, not benchmarks.
 

@@ -40,7 +40,7 @@ After these fixes 12,000 seeds of 40 faults each passed, and each run recovered 
 
 A crashed node that never returns is never known to have stopped. Holding back a permit for it forever would starve
 pods one crash at a time, so the holdback ends after 15 minutes and takes at most 4 permits. Both are stated as
-assumptions in docs/development/cluster.md.
+assumptions in docs/guarantees.md.
 
 A retired layout is a full member list. When hundreds of nodes start at once the view would approach ZooKeeper's 1 MB
 limit, and layouts would have to be stored as differences.

@@ -13,7 +13,7 @@ Changes that only add cases or follow a new signature are not listed.
 
 | Test | What was lost | Now |
 | --- | --- | --- |
-| `DiskFaultTest`, `ProcessFaultTest` | A claim after a restart was repeated after any failure. Only `unavailable` is [specified](../docs/development/query-log.md#restarted-bookies); a client gives up at a transient `query_not_found` | `awaitClaim` repeats only `unavailable`. The records are compared as before |
+| `DiskFaultTest`, `ProcessFaultTest` | A claim after a restart was repeated after any failure. Only `unavailable` is [specified](../docs/operations/failures.md#a-node-fails); a client gives up at a transient `query_not_found` | `awaitClaim` repeats only `unavailable`. The records are compared as before |
 | `AdmissionPolicyTest.refusesOnLagOrMemoryUnlessNoQueryRuns` | It took nine samples in both cases, although only delay is filtered | Memory refuses after one sample again |
 | The overload simulations, now in `ClusterAdmissionTest` | None ran with the default targets, and none overloaded three or six nodes | `defaultTargetsKeepThroughputAndBoundLatencyUnderOverload` |
 
@@ -31,14 +31,14 @@ always meet that in the model, so the added test requires a ratio below 2:
 
 | Test | Change | Cause |
 | --- | --- | --- |
-| `PartitionDetectorTest` | An isolated node abandons its queries after 5 s, not 2 s. The value is still exact | [Query log faults](../docs/development/query-log.md#faults) |
-| `MembershipProtocolTest`, failover | Three permits return up to 250 ms sooner, and the others 3 s later. Both stages are asserted | The [arrival bound](../docs/development/cluster.md#what-the-pod-limit-assumes) is 3 s, not 0.5 s |
+| `PartitionDetectorTest` | An isolated node abandons its queries after 5 s, not 2 s. The value is still exact | A deliberate change of `PartitionDetector` |
+| `MembershipProtocolTest`, failover | Three permits return up to 250 ms sooner, and the others 3 s later. Both stages are asserted | The [arrival bound](../docs/guarantees.md#what-the-pod-limit-assumes) is 3 s, not 0.5 s |
 | `MembershipProtocolTest`, join and drain | Below half rate for 225 ms, not 150 ms; longer waits for permits | Still one renewal interval plus 25 ms, with a lease of 800 ms |
 | `SimulatedSender` | At most seven requests in transit by default, but each for up to 3 s | `StandbyPermitTest` holds the real limiter to the same contract |
 | Two tests of standby nodes | Deleted | A successor holds no permit in advance any more |
-| `OverloadCompensatorTest` | Deleted, with the cap of two timeouts on a deadline's extension | [Deadlines](../docs/operations/admission.md#deadlines) now slow down but never stop; see `OverloadClockTest` and `RegulatedSessionTest` |
+| `OverloadCompensatorTest` | Deleted, with the cap of two timeouts on a deadline's extension | [Deadlines](fault-delay.md) now slow down but never stop; see `OverloadClockTest` and `RegulatedSessionTest` |
 | The burst at one node | Up to 3.5 s of work, not 3 s | A single node's bucket is 3 s, not 2.25 s |
-| `EntryVerifier`, which the fault tests use | A request may arrive 15 s later, but never after its query's end | [Fetch timeouts](../docs/development/fetching.md#failures) exclude network delay |
+| `EntryVerifier`, which the fault tests use | A request may arrive 15 s later, but never after its query's end | [Fetch timeouts](fetch-timeouts.md) exclude network delay |
 
 ## As strict or stricter
 
@@ -66,7 +66,7 @@ The method was the same.
 | The bursts of computing queries in `AdmissionPolicyTest` | Fewer may be admitted | Stricter. A new test bounds the sustained rate from below |
 | `AuthenticatorTest` | A plain HTTP issuer beyond loopback may not name any audience | Stricter |
 | `PacketDelayTest`, `ResumeTest` | The assertion on the pod limit moved to `PromiseAssertions` | As strict: no excess request |
-| `FullDiskTest`, `StragglerTest`, `HotPodTest` | Shared helpers, new cases and assertions | As strict or stricter |
+| `FullDiskTest`, `StragglerTest`, `HotPodTest` | Shared fixtures, new cases and assertions | As strict or stricter |
 
 `EvaluatorPropertyTest` was also run for over 24,000 other seeds, with a generator that made 30% of the group elements closures and 10% equality
 filters. It found no difference from ARQ.

@@ -1,4 +1,4 @@
-/** Runnable examples of the Java API; see docs/apps/java-api.md. */
+/** Runnable examples of the Java API; see docs/apps/clients.md. */
 @NullMarked
 package io.ltq.examples;
 

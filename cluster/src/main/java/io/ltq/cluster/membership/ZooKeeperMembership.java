@@ -41,7 +41,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     private volatile List<Member> members = List.of();
     private volatile VersionedPolicy policy;
 
-    /** {@code startupPolicy} comes from this node's options; docs/development/cluster.md says when the cluster adopts it. */
+    /** {@code startupPolicy} comes from this node's options; docs/operations/pods.md says when the cluster adopts it. */
     public ZooKeeperMembership(
             Member self,
             FetchPolicy startupPolicy,

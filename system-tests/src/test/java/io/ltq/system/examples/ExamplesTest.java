@@ -34,7 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the examples of docs/apps/examples.md and docs/apps/java-api.md. */
+/** Runs the examples of docs/apps/examples.md and docs/apps/clients.md. */
 class ExamplesTest {
     private static final Path HOME = Path.of(System.getProperty("ltq.home"));
     private static final Instant FEED_START = Instant.parse("2027-01-01T00:00:00Z");

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks a real node's log and metrics against docs/operations/deployment.md and the example alerts. */
+/** Checks a real node's log and metrics against docs/operations/monitoring.md and the example alerts. */
 class MonitoringTest {
     private static final Path HOME = Path.of(System.getProperty("ltq.home"));
     private static final Pattern METRIC_NAME = Pattern.compile("\\b(ltq|process|jvm)_\\w+");
@@ -67,8 +67,8 @@ class MonitoringTest {
             strings = {
                 "deploy/prometheus-alerts.yml",
                 "deploy/grafana-dashboard.json",
-                "docs/operations/admission.md",
-                "docs/operations/deployment.md"
+                "docs/operations/monitoring.md",
+                "docs/operations/configuration.md"
             })
     void nodeExportsEveryMetricThatFileNames(String file) throws IOException, InterruptedException {
         List<String> exportedNames =

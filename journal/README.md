@@ -1,0 +1,111 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their measurements, and what failed. Entries describe
+the code as it was then; [the manual](../README.md#documentation) describes it as it is.
+
+## Traversal
+
+- [The demand rule](demand-rule.md)
+- [Scheduling links under top-k](demand-top-k.md)
+- [Link priority](link-priority.md)
+- [Parameters, required documents and incomplete patterns](parameters.md)
+
+## Evaluation
+
+- [Streaming rows and previews from one set of operators](incremental-evaluation.md)
+- [Join tables and indexes](join-indexes.md)
+- [Probe order: adaptive or fixed](probe-order.md)
+- [Query shapes that the homepage does not have](query-shapes.md)
+- [The executor's cost per document](executor-cost.md)
+- [Small requests that denote much work](request-expansion.md)
+
+## Parsing
+
+- [A Turtle parser of our own](turtle-parser.md)
+- [A JSON-LD parser of our own](json-ld-parser.md)
+- [Bodies or triples between nodes](owner-side-parsing.md)
+- [What a document may cost](document-budget.md)
+- [Asking for the right representation](content-negotiation.md)
+
+## The pod limit and caching
+
+- [Keeping requests from arriving late](pod-permits.md)
+- [Pod identity behind real servers](pod-identity.md)
+- [Who gets a saturated pod's permits](permit-order.md)
+- [Background requests and the permit reserve](background-requests.md)
+- [Hot pods: sharing, pacing and shedding](hot-pods.md)
+- [When an anonymous response may serve a signed-in user](sharing-rule.md)
+- [Keeping documents near seeds fresh](cache-refresh.md)
+- [Hedging slow requests](hedging.md)
+
+## HTTP toward pods
+
+- [The HTTP client toward pods](http-client.md)
+- [Parsing responses and locating pods](http-parsers.md)
+- [HTTP/1.1 under congestion](http-congestion.md)
+- [Who pays for a lost connection or a full buffer](http-bystanders.md)
+- [One record of evidence](http-evidence.md)
+- [When a timeout is the pod's](fetch-timeouts.md)
+- [The pod owner's cost per document](owner-cost.md)
+
+## Membership and failover
+
+- [Failing over a node's pods](failover.md)
+- [Handing permits from one node to another](permit-handover.md)
+- [The time that a takeover adds](takeover-time.md)
+- [Keeping an overloaded cluster together](removal-damping.md)
+- [Which waits extend a deadline](fault-delay.md)
+- [A coordinator that returns with old data](coordinator-restart.md)
+
+## Scaling
+
+- [From the baseline to sixty nodes](sixty-nodes.md)
+- [The peer transport](peer-transport.md)
+- [Origin affinity](origin-affinity.md)
+- [Moving shards away from slow nodes](shard-balancing.md)
+- [Threads of a node](thread-layout.md)
+- [The collector of a node](garbage-collector.md)
+
+## Overload
+
+- [Admission](admission.md)
+- [The operating point under overload](overload.md)
+- [Expensive queries](expensive-queries.md)
+
+## The query log
+
+- [Shared ledgers and takeover](query-log-shared-ledgers.md)
+- [Group commit in the query log](query-log-group-commit.md)
+- [Empty, old and full disks under a bookie](query-log-disk-faults.md)
+- [What a row pins in the log](pinned-documents.md)
+- [The wait of a row for the log](row-latency.md)
+- [Expiring results on time](retention.md)
+
+## The API and sign-in
+
+- [Sign-in with DPoP](dpop-sign-in.md)
+- [Private documents for apps](delegated-access.md)
+- [Where DPoP proofs are signed](proof-signing.md)
+- [Defaults that were unsafe](safe-defaults.md)
+- [Idempotency keys](idempotency-keys.md)
+- [Routing calls to queries](query-routing.md)
+- [Batching the event stream](event-batching.md)
+
+## Testing
+
+- [Fault testing](fault-testing.md)
+- [Independent check](independent-check.md)
+- [Power loss and partitions on separate machines](power-loss.md)
+- [A soak test that fits in CI](soak-test.md)
+- [What other programs found](interoperability.md)
+- [The tests that changed after 0.1.0](test-review.md)
+
+## Benchmarks
+
+- [How a run is scored and verified](benchmark-method.md)
+- [The shape of the reference world](reference-world.md)
+- [The simulator's server](simulator-server.md)
+- [Scoring and auditing the demand rule](demand-scoring.md)
+- [Explaining a late query](tail-diagnosis.md)
+- [The cost of each interface](interface-timings.md)
+- [Making the comparison with Comunica fair](comunica-comparison.md)
