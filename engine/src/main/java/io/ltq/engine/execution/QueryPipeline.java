@@ -159,7 +159,7 @@ final class QueryPipeline {
         if (context.committer().getPendingBytes() > 0 && context.committer().hasStartedRequiredCommit()) {
             commitRows();
         }
-        pacer.paceBackground(phase == Phase.TRAVERSING && (hasFoundRow || previews.hasPublishedRows()));
+        pacer.paceResponses(phase == Phase.TRAVERSING && (hasFoundRow || previews.hasPublishedRows()));
         return hasUnsentRequests || hasWork();
     }
 

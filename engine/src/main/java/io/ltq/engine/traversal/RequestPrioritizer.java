@@ -17,6 +17,7 @@ final class RequestPrioritizer {
     private final Evaluator evaluator;
     private final BitSet backgroundDocumentIndexes = new BitSet();
     private int requestCount;
+private int openBackgroundCount;
     private int evaluatedLinkCount;
 
     RequestPrioritizer(Evaluator evaluator) {
@@ -31,7 +32,8 @@ final class RequestPrioritizer {
     FetchPriority choosePriority(Document document) {
         if (isBackground(document)) {
             backgroundDocumentIndexes.set(document.getIndex());
-            return FetchPriority.BACKGROUND;
+            openBackgroundCount++;
+return FetchPriority.BACKGROUND;
         }
         if (requestCount++ < URGENT_REQUEST_COUNT) {
             return FetchPriority.URGENT;
@@ -39,7 +41,11 @@ final class RequestPrioritizer {
         return isNearSeed(document) ? FetchPriority.NEAR_SEED : FetchPriority.NORMAL;
     }
 
-    /** Returns the priority for the links of {@code document}, which is near a seed, before they are known. */
+    void closeRequest(Document document) { openBackgroundCount -= backgroundDocumentIndexes.get(document.getIndex()) ? 1 : 0; }
+
+int getOpenBackgroundCount() { return openBackgroundCount; }
+
+/** Returns the priority for the links of {@code document}, which is near a seed, before they are known. */
     static FetchPriority chooseLinkPriority(Document document) {
         Document supplier = document.getSupplier();
         if (supplier == null) {

@@ -170,7 +170,10 @@ public final class Traversal {
         loader.setBackgroundPaused(isPaused);
     }
 
-    public boolean isBackgroundPaused() {
+    /** While suppressed, foreground responses are work but cause no wake-up. */
+public void setForegroundWakeUpSuppressed(boolean isSuppressed) { loader.setForegroundWakeUpSuppressed(isSuppressed); }
+
+public boolean isBackgroundPaused() {
         return loader.isBackgroundPaused();
     }
 
@@ -190,7 +193,9 @@ public final class Traversal {
         return frontier.getOpenCount();
     }
 
-    /** Returns whether a pinned document has yet to be reached; a defect once there is no work. */
+    public int getOpenForegroundRequestCount() { return frontier.getOpenCount() - prioritizer.getOpenBackgroundCount(); }
+
+/** Returns whether a pinned document has yet to be reached; a defect once there is no work. */
     public boolean hasUnrestoredDocuments() {
         return !pinnedByUrlTerm.isEmpty();
     }
@@ -367,6 +372,7 @@ public final class Traversal {
         public void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples) {
             Document document = documents.getDocument(documentIndex);
             frontier.closeRequest(document, outcome.kind());
+prioritizer.closeRequest(document);
             settleDocument(document, outcome, triples);
         }
     }

@@ -67,7 +67,10 @@ public final class DocumentLoader {
         hasBackgroundBatch &= !isPaused;
     }
 
-    public boolean isBackgroundPaused() {
+    /** While suppressed, foreground responses are work but cause no wake-up. */
+public void setForegroundWakeUpSuppressed(boolean isSuppressed) { requester.getForegroundResults().setWakeUpSuppressed(isSuppressed); }
+
+public boolean isBackgroundPaused() {
         return requester.getBackgroundResults().isPaused();
     }
 

@@ -26,7 +26,9 @@ final class ResultQueue implements FetchListener {
 
     // A producer writes the first and then reads the second, and the consumer does the reverse, so one sees the other.
     private volatile boolean hasProducedResults;
-    private volatile boolean isPaused;
+    private volatile boolean isWakeUpSuppressed;
+
+    private boolean isPaused;
 
     private int[] requestIds = new int[INITIAL_CAPACITY];
     private FetchResult[] results = new FetchResult[INITIAL_CAPACITY];
@@ -60,15 +62,18 @@ final class ResultQueue implements FetchListener {
         } finally {
             lock.unlock();
         }
-        if (!isPaused) {
-            action.run();
+        if (!isWakeUpSuppressed) { action.run();
         }
     }
 
     /** While paused, new results cause no wake-up and are not visible. Check {@link #hasResults} after resuming. */
     void setPaused(boolean shouldPause) {
         isPaused = shouldPause;
-    }
+setWakeUpSuppressed(shouldPause);
+}
+
+/** While suppressed, new results are visible but cause no wake-up. Check {@link #hasResults} afterwards. */
+void setWakeUpSuppressed(boolean shouldSuppress) { isWakeUpSuppressed = shouldSuppress; }
 
     boolean isPaused() {
         return isPaused;
