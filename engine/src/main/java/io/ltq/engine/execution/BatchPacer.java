@@ -17,8 +17,8 @@ final class BatchPacer {
     private static final long MAX_BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_FOREGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-private static final int AGE_PER_FOREGROUND_DELAY = 128;
-private static final int AGE_PER_BACKGROUND_DELAY = 24;
+    private static final int AGE_PER_FOREGROUND_DELAY = 128;
+    private static final int AGE_PER_BACKGROUND_DELAY = 24;
     private static final int AGE_PER_COMMIT_DELAY = 48;
 
     private final SliceScheduler scheduler;
@@ -26,7 +26,7 @@ private static final int AGE_PER_BACKGROUND_DELAY = 24;
     private final Traversal traversal;
     private long backgroundDueAtNanos;
     private long commitDueAtNanos;
-private int previousOpenForegroundCount;
+    private int previousOpenForegroundCount;
 
     BatchPacer(SliceScheduler scheduler, QueryTimings timings, Traversal traversal) {
         this.scheduler = scheduler;
@@ -42,20 +42,25 @@ private int previousOpenForegroundCount;
     }
 
     /** Ends a slice. If {@code mayPause}, the following responses may wait for a timer. */
-void paceResponses(boolean mayPause) { paceForeground(mayPause); paceBackground(mayPause); }
+    void paceResponses(boolean mayPause) {
+        paceForeground(mayPause);
+        paceBackground(mayPause);
+    }
 
-/** Every slice reads the foreground responses, also one that commits rows, so the two delays do not add up. */
-private void paceForeground(boolean mayPause) {
-int openCount = traversal.getOpenForegroundRequestCount();
-// An unchanged count ends the pacing, so that requests to stalled pods do not keep the timer running.
-boolean isPaced = mayPause && openCount >= MIN_OPEN_REQUESTS && openCount != previousOpenForegroundCount;
-previousOpenForegroundCount = openCount;
-traversal.setForegroundWakeUpSuppressed(isPaced);
-if (isPaced) { scheduler.wakeUpAt(computeDueTime(AGE_PER_FOREGROUND_DELAY, MAX_FOREGROUND_DELAY_NANOS)); }
-}
+    /** Every slice reads the foreground responses, also one that commits rows, so the two delays do not add up. */
+    private void paceForeground(boolean mayPause) {
+        int openCount = traversal.getOpenForegroundRequestCount();
+        // An unchanged count ends the pacing, so that requests to stalled pods do not keep the timer running.
+        boolean isPaced = mayPause && openCount >= MIN_OPEN_REQUESTS && openCount != previousOpenForegroundCount;
+        previousOpenForegroundCount = openCount;
+        traversal.setForegroundWakeUpSuppressed(isPaced);
+        if (isPaced) {
+            scheduler.wakeUpAt(computeDueTime(AGE_PER_FOREGROUND_DELAY, MAX_FOREGROUND_DELAY_NANOS));
+        }
+    }
 
-/** Starts a pause if {@code mayPause} and the last batch is done, and ensures a slice at its end. */
-private void paceBackground(boolean mayPause) {
+    /** Starts a pause if {@code mayPause} and the last batch is done, and ensures a slice at its end. */
+    private void paceBackground(boolean mayPause) {
         if (mayPause
                 && !traversal.isBackgroundPaused()
                 && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS

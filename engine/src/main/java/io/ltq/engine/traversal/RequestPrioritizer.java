@@ -17,7 +17,7 @@ final class RequestPrioritizer {
     private final Evaluator evaluator;
     private final BitSet backgroundDocumentIndexes = new BitSet();
     private int requestCount;
-private int openBackgroundCount;
+    private int openBackgroundCount;
     private int evaluatedLinkCount;
 
     RequestPrioritizer(Evaluator evaluator) {
@@ -33,7 +33,7 @@ private int openBackgroundCount;
         if (isBackground(document)) {
             backgroundDocumentIndexes.set(document.getIndex());
             openBackgroundCount++;
-return FetchPriority.BACKGROUND;
+            return FetchPriority.BACKGROUND;
         }
         if (requestCount++ < URGENT_REQUEST_COUNT) {
             return FetchPriority.URGENT;
@@ -41,11 +41,15 @@ return FetchPriority.BACKGROUND;
         return isNearSeed(document) ? FetchPriority.NEAR_SEED : FetchPriority.NORMAL;
     }
 
-    void closeRequest(Document document) { openBackgroundCount -= backgroundDocumentIndexes.get(document.getIndex()) ? 1 : 0; }
+    void closeRequest(Document document) {
+        openBackgroundCount -= backgroundDocumentIndexes.get(document.getIndex()) ? 1 : 0;
+    }
 
-int getOpenBackgroundCount() { return openBackgroundCount; }
+    int getOpenBackgroundCount() {
+        return openBackgroundCount;
+    }
 
-/** Returns the priority for the links of {@code document}, which is near a seed, before they are known. */
+    /** Returns the priority for the links of {@code document}, which is near a seed, before they are known. */
     static FetchPriority chooseLinkPriority(Document document) {
         Document supplier = document.getSupplier();
         if (supplier == null) {

@@ -88,10 +88,10 @@ public final class Traversal {
         maxHintingDocumentCount =
                 plan.rule().scope().isUnrestricted() ? plan.maxDocuments() / (1 + LinkHint.MAX_LINK_COUNT) : 0;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
-        frontier = plan.createFrontier();
+        documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
+        frontier = plan.createFrontier(documents);
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         prioritizer = new RequestPrioritizer(evaluator);
-        documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
         plan.rule().seeds().forEach(documents::addSeed);
         DemandRule guards = plan.rule().demand();
         demand = guards == null || guards.linkPlan() == null
@@ -171,9 +171,11 @@ public final class Traversal {
     }
 
     /** While suppressed, foreground responses are work but cause no wake-up. */
-public void setForegroundWakeUpSuppressed(boolean isSuppressed) { loader.setForegroundWakeUpSuppressed(isSuppressed); }
+    public void setForegroundWakeUpSuppressed(boolean isSuppressed) {
+        loader.setForegroundWakeUpSuppressed(isSuppressed);
+    }
 
-public boolean isBackgroundPaused() {
+    public boolean isBackgroundPaused() {
         return loader.isBackgroundPaused();
     }
 
@@ -193,9 +195,11 @@ public boolean isBackgroundPaused() {
         return frontier.getOpenCount();
     }
 
-    public int getOpenForegroundRequestCount() { return frontier.getOpenCount() - prioritizer.getOpenBackgroundCount(); }
+    public int getOpenForegroundRequestCount() {
+        return frontier.getOpenCount() - prioritizer.getOpenBackgroundCount();
+    }
 
-/** Returns whether a pinned document has yet to be reached; a defect once there is no work. */
+    /** Returns whether a pinned document has yet to be reached; a defect once there is no work. */
     public boolean hasUnrestoredDocuments() {
         return !pinnedByUrlTerm.isEmpty();
     }
@@ -217,7 +221,7 @@ public boolean isBackgroundPaused() {
     public void pinDocument(int documentIndex, Consumer<PinnedDocument> sink) {
         Document document = documents.getDocument(documentIndex);
         frontier.recordYield(document);
-        Derivations.pinDerivation(document, sink);
+        Derivations.pinDerivation(documents, document, sink);
     }
 
     /** Returns the indexes of the required documents once the evaluator has them all, and null until then. */
@@ -357,9 +361,8 @@ public boolean isBackgroundPaused() {
         }
     }
 
-    private void evaluateTriple(Document document, int offset) {
-        int[] triples = document.getContent();
-        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
+    private void evaluateTriple(int[] triples, int offset, int documentIndex) {
+        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], documentIndex);
     }
 
     private final class RequestCloser implements LoadListener {
@@ -372,7 +375,7 @@ public boolean isBackgroundPaused() {
         public void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples) {
             Document document = documents.getDocument(documentIndex);
             frontier.closeRequest(document, outcome.kind());
-prioritizer.closeRequest(document);
+            prioritizer.closeRequest(document);
             settleDocument(document, outcome, triples);
         }
     }

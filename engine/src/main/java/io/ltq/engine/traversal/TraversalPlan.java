@@ -5,6 +5,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.traversal.frontier.FairShareFrontier;
 import io.ltq.engine.traversal.frontier.FifoFrontier;
 import io.ltq.engine.traversal.frontier.Frontier;
+import io.ltq.engine.traversal.graph.DocumentTable;
 
 /** What one query traverses, on whose behalf, and its value of NOW(). */
 public record TraversalPlan(
@@ -13,9 +14,9 @@ public record TraversalPlan(
         LinkPriority linkPriority,
         FetchContext fetchContext,
         long nowEpochMillis) {
-    Frontier createFrontier() {
+    Frontier createFrontier(DocumentTable documents) {
         return linkPriority == LinkPriority.FIFO
                 ? new FifoFrontier(maxDocuments)
-                : new FairShareFrontier(maxDocuments, linkPriority == LinkPriority.RESULT_YIELD);
+                : new FairShareFrontier(documents, maxDocuments, linkPriority == LinkPriority.RESULT_YIELD);
     }
 }

@@ -47,8 +47,7 @@ final class AuxiliaryQuery {
         return stepCount;
     }
 
-    private void evaluateTriple(Document document, int offset) {
-        int[] triples = document.getContent();
-        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], document.getIndex());
+    private void evaluateTriple(int[] triples, int offset, int documentIndex) {
+        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], documentIndex);
     }
 }

@@ -3,7 +3,9 @@ package io.ltq.engine.traversal.frontier;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Outcome;
+import io.ltq.engine.storage.IntRecords;
 import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentTable;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,20 +38,27 @@ public final class FairShareFrontier extends Frontier {
     private static final int MIN_WINDOW = 16;
     private static final int MAX_WINDOW = 10_000;
 
+    private final DocumentTable documents;
     private final int hubThreshold;
     private final int reservedBudget;
     private final int window;
     private final boolean prefersYield;
     private final SupplierNode root = new SupplierNode(null);
     private final List<Tier> tiers = new ArrayList<>(List.of(new Tier()));
+
+    /** For the index of a queued document, that of the next queued link of its supplier. */
+    private final IntRecords nextQueuedIndexes = new IntRecords(1);
+
     private SupplierNode[] nodesByDocumentIndex = new SupplierNode[0];
     private int nextTurn;
     /** Null once the tree is built. */
-    private @Nullable FrontierHistory history = new FrontierHistory();
+    private @Nullable FrontierHistory history;
 
     /** Creates a frontier; with {@code prefersYield}, suppliers next to documents that supported rows go first. */
-    public FairShareFrontier(int maxDocuments, boolean prefersYield) {
+    public FairShareFrontier(DocumentTable documents, int maxDocuments, boolean prefersYield) {
         super(maxDocuments);
+        this.documents = documents;
+        history = new FrontierHistory(documents);
         this.prefersYield = prefersYield;
         reservedBudget = maxDocuments / 2;
         hubThreshold = Math.min(maxDocuments / 2, MAX_HUB_THRESHOLD);
@@ -128,11 +137,14 @@ public final class FairShareFrontier extends Frontier {
     }
 
     private void enqueueLink(SupplierNode supplier, Document document) {
-        if (supplier.queuedLinks == null) {
-            supplier.queuedLinks = new ArrayDeque<>(4);
+        nextQueuedIndexes.extendTo(document.getIndex() + 1);
+        if (supplier.queuedCount++ == 0) {
+            supplier.firstQueuedIndex = document.getIndex();
             enqueueSupplier(supplier);
+        } else {
+            nextQueuedIndexes.setField(supplier.lastQueuedIndex, 0, document.getIndex());
         }
-        supplier.queuedLinks.add(document);
+        supplier.lastQueuedIndex = document.getIndex();
     }
 
     private @Nullable Document pollTier(Tier tier) {
@@ -147,12 +159,10 @@ public final class FairShareFrontier extends Frontier {
     }
 
     private Document removeLink(SupplierNode supplier) {
-        Queue<Document> links = requireNonNull(supplier.queuedLinks);
-        Document document = links.remove();
+        Document document = documents.getDocument(supplier.firstQueuedIndex);
         addOpenCount(supplier, 1);
-        if (links.isEmpty()) {
-            supplier.queuedLinks = null;
-        } else {
+        if (--supplier.queuedCount > 0) {
+            supplier.firstQueuedIndex = nextQueuedIndexes.getField(document.getIndex(), 0);
             enqueueSupplier(supplier);
         }
         return document;

@@ -1,24 +1,29 @@
 package io.ltq.engine.traversal.frontier;
 
 import io.ltq.engine.traversal.graph.Document;
-import java.util.ArrayList;
+import io.ltq.engine.traversal.graph.DocumentTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A FIFO queue of documents that retains the polled ones, and records which of their requests are closed. */
 final class FrontierHistory {
-    private final List<Document> documents = new ArrayList<>();
+    private final DocumentTable documents;
+    private final IntArrayList documentIndexes = new IntArrayList();
     private final BitSet closedDocumentIndexes = new BitSet();
     private int polledCount;
 
+    FrontierHistory(DocumentTable documents) {
+        this.documents = documents;
+    }
+
     void addDocument(Document document) {
-        documents.add(document);
+        documentIndexes.add(document.getIndex());
     }
 
     @Nullable
     Document pollDocument() {
-        return polledCount < documents.size() ? documents.get(polledCount++) : null;
+        return polledCount < documentIndexes.size() ? getDocument(polledCount++) : null;
     }
 
     void closeRequest(Document document) {
@@ -26,11 +31,11 @@ final class FrontierHistory {
     }
 
     int getDocumentCount() {
-        return documents.size();
+        return documentIndexes.size();
     }
 
     Document getDocument(int position) {
-        return documents.get(position);
+        return documents.getDocument(documentIndexes.getInt(position));
     }
 
     boolean isQueued(int position) {

@@ -1,7 +1,5 @@
 package io.ltq.engine.traversal.frontier;
 
-import io.ltq.engine.traversal.graph.Document;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** A document that supplied links, as a node in the tree of suppliers. Its counts cover its whole subtree. */
@@ -14,9 +12,12 @@ final class SupplierNode {
     /** How often a document of the subtree has supported a row. */
     int yieldCount;
 
-    /** Non-null exactly while the node is in a tier's queue, where {@code priority} and {@code turn} order it. */
-    @Nullable
-    Queue<Document> queuedLinks;
+    /** Positive exactly while the node is in a tier's queue, where {@code priority} and {@code turn} order it. */
+    int queuedCount;
+
+    // The document indexes at the ends of the linked list of queued links.
+    int firstQueuedIndex;
+    int lastQueuedIndex;
 
     float priority;
     int turn;

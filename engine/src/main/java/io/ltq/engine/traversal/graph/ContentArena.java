@@ -3,11 +3,16 @@ package io.ltq.engine.traversal.graph;
 import io.ltq.api.Access;
 import io.ltq.engine.traversal.graph.DocumentOutcome.Read;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Stores the outcomes and triples of one query's read documents in shared arrays. A young collection takes time per live
- * object, and this leaves one per document instead of three; see journal/overload.md. An entry is the outcome, followed
- * by the triples. Confined to the query's thread.
+ * Stores the outcomes and triples of one query's documents without an object per document. A read document is an entry
+ * in a shared chunk: the outcome, followed by the triples. Other outcomes are interned. Confined to the query's thread.
+ *
+ * <p>A positive <em>content id</em> is the index of a chunk, and a negative one the complement of an outcome's index.
  */
 final class ContentArena {
     /** Five longs and the access with its flag. */
@@ -15,15 +20,28 @@ final class ContentArena {
 
     private static final int ANONYMOUS_COPY_FLAG = 1 << 8;
     private static final int MAX_CHUNK_LENGTH = 8192;
+    private static final int UNREAD_OUTCOME_BYTES = 96;
+    private static final int MAX_INTERNED_OUTCOMES = 256;
     private static final Access[] ACCESSES = Access.values();
 
+    private final List<int[]> chunks = new ArrayList<>(List.of(IntArrays.EMPTY_ARRAY));
+    private final List<DocumentOutcome> unreadOutcomes = new ArrayList<>();
+    private final Object2IntMap<DocumentOutcome> contentIdsByOutcome = new Object2IntOpenHashMap<>();
+    private long retainedBytes;
     private int[] chunk = IntArrays.EMPTY_ARRAY;
     private int size;
 
-    /** Returns the outcome that {@link #storeContent} stored for {@code document}. */
-    static Read loadOutcome(Document document) {
-        int[] content = document.content;
-        int offset = document.triplesStart - OUTCOME_LENGTH;
+    /** Returns the empty array unless {@code contentId} is that of a read document. */
+    int[] getChunk(int contentId) {
+        return chunks.get(Math.max(0, contentId));
+    }
+
+    DocumentOutcome loadOutcome(int contentId, int triplesStart) {
+        if (contentId < 0) {
+            return unreadOutcomes.get(~contentId);
+        }
+        int[] content = chunks.get(contentId);
+        int offset = triplesStart - OUTCOME_LENGTH;
         return new Read(
                 readLong(content, offset),
                 readLong(content, offset + 2),
@@ -34,10 +52,39 @@ final class ContentArena {
                 (content[offset + 8] & ANONYMOUS_COPY_FLAG) != 0);
     }
 
-    void storeContent(Document document, Read outcome, int[] triples) {
+    void storeContent(Document document, DocumentOutcome outcome, int[] triples) {
+        if (outcome instanceof Read read) {
+            storeRead(document, read, triples);
+        } else {
+            document.setContent(internOutcome(outcome), 0, 0);
+        }
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** The map is bounded because a pod chooses an outcome's strings, and could make their hash codes collide. */
+    private int internOutcome(DocumentOutcome outcome) {
+        int contentId = contentIdsByOutcome.getInt(outcome);
+        if (contentId == 0) {
+            contentId = ~unreadOutcomes.size();
+            unreadOutcomes.add(outcome);
+            retainedBytes += UNREAD_OUTCOME_BYTES;
+            if (contentIdsByOutcome.size() == MAX_INTERNED_OUTCOMES) {
+                contentIdsByOutcome.clear();
+            }
+            contentIdsByOutcome.put(outcome, contentId);
+        }
+        return contentId;
+    }
+
+    private void storeRead(Document document, Read outcome, int[] triples) {
         int length = OUTCOME_LENGTH + triples.length;
         if (length > chunk.length - size) {
             chunk = new int[Math.max(length, Math.min(2 * chunk.length, MAX_CHUNK_LENGTH))];
+            chunks.add(chunk);
+            retainedBytes += (long) Integer.BYTES * chunk.length;
             size = 0;
         }
         appendLong(outcome.hash0());
@@ -47,10 +94,8 @@ final class ContentArena {
         chunk[size++] = outcome.access().ordinal() | (outcome.isAnonymousCopy() ? ANONYMOUS_COPY_FLAG : 0);
         appendLong(outcome.fetchedAtMillis());
         System.arraycopy(triples, 0, chunk, size, triples.length);
-        document.content = chunk;
-        document.triplesStart = size;
+        document.setContent(chunks.size() - 1, size, size + triples.length);
         size += triples.length;
-        document.triplesEnd = size;
     }
 
     private void appendLong(long value) {

@@ -1,8 +1,8 @@
 package io.ltq.engine.traversal.graph;
 
+import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -15,12 +15,12 @@ public final class Derivations {
     private Derivations() {}
 
     /** Pins {@code document} and the documents of its derivation, and passes those not pinned before to {@code sink}. */
-    public static void pinDerivation(Document document, Consumer<PinnedDocument> sink) {
-        for (Document current = document; current != null && !current.isPinned; current = current.getSupplier()) {
+    public static void pinDerivation(DocumentTable documents, Document document, Consumer<PinnedDocument> sink) {
+        for (Document current = document; current != null && !current.isPinned(); current = current.getSupplier()) {
             pinDocument(current, sink);
-            if (current.discoveringVisit != null) {
+            if (current.getDiscoveringVisit() != NO_VISIT) {
                 // The supplier's own derivation may reach it in a state from which this link is not followed.
-                pinVisits(current.discoveringVisit, sink);
+                pinVisits(documents, current.getDiscoveringVisit(), sink);
                 return;
             }
         }
@@ -28,22 +28,24 @@ public final class Derivations {
 
     /** Records that an earlier executor has pinned {@code document}. */
     public static void markRestored(Document document) {
-        document.isPinned = true;
+        document.markPinned();
     }
 
-    private static void pinVisits(Visit lastVisit, Consumer<PinnedDocument> sink) {
-        for (Visit visit = lastVisit; visit != null && !visit.isPinned; visit = visit.parent) {
-            visit.isPinned = true;
-            for (Document document = visit.document; document != null; document = document.redirectTarget) {
+    private static void pinVisits(DocumentTable documents, int lastVisit, Consumer<PinnedDocument> sink) {
+        VisitTable visits = documents.getVisits();
+        for (int visit = lastVisit; visit != NO_VISIT && !visits.isPinned(visit); visit = visits.getParent(visit)) {
+            visits.markPinned(visit);
+            Document visited = documents.getDocument(visits.getDocumentIndex(visit));
+            for (Document document = visited; document != null; document = document.getRedirectTarget()) {
                 pinDocument(document, sink);
             }
         }
     }
 
     private static void pinDocument(Document document, Consumer<PinnedDocument> sink) {
-        if (!document.isPinned) {
-            document.isPinned = true;
-            int[] triples = Arrays.copyOfRange(document.content, document.triplesStart, document.triplesEnd);
+        if (!document.isPinned()) {
+            document.markPinned();
+            int[] triples = document.copyTriples();
             sink.accept(new PinnedDocument(document.getUrlTerm(), requireNonNull(document.getOutcome()), triples));
         }
     }

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.graph;
 
+import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Outcome;
@@ -7,12 +8,10 @@ import io.ltq.api.Reason;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.ArrayList;
+import io.ltq.engine.storage.IntRecords;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +25,22 @@ public final class DocumentTable {
     /** The length of the longest redirect chain that is followed. */
     public static final int MAX_REDIRECTS = 10;
 
-    private static final int DOCUMENT_BYTES = 88;
-    private static final int OUTCOME_BYTES = 64;
-
     private final TermDictionary dictionary;
     private final DocumentScope scope;
     private final Consumer<Document> discoveryListener;
-    private final List<Document> documents = new ArrayList<>();
-    private final PatternLosses losses = new PatternLosses(documents);
+    private final IntRecords records = new IntRecords(Document.FIELD_COUNT);
+    private final VisitTable visits = new VisitTable();
+    private final PatternLosses losses = new PatternLosses(this);
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
     private final ContentArena contents = new ContentArena();
     private final Prefetcher prefetcher = new Prefetcher();
     private final BitSet unconditionalIndexes = new BitSet();
+
+    /** For each URL term, the index of its document plus one. */
+    private final IntRecords indexesByUrlTerm = new IntRecords(1);
+
     private BitSet speculativeIndexes = new BitSet();
-    private Document[] documentsByUrlTerm = new Document[0];
-    private long contentBytes;
 
     public DocumentTable(TermDictionary dictionary, DocumentScope scope, Consumer<Document> discoveryListener) {
         this.dictionary = dictionary;
@@ -51,7 +50,7 @@ public final class DocumentTable {
 
     /** Adds the document of {@code seed}, whatever the scope, and returns it. */
     public Document addSeed(String seed) {
-        return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, null);
+        return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, NO_VISIT);
     }
 
     /** Returns whether the document of {@code seed}, after redirects, was read. */
@@ -64,7 +63,7 @@ public final class DocumentTable {
      * {@code predicate} links {@code sourceTerm} with {@code term}, in either direction.
      */
     @Nullable
-    Document addLink(int sourceTerm, int predicate, int term, Document supplier, @Nullable Visit visit) {
+    Document addLink(int sourceTerm, int predicate, int term, Document supplier, int visit) {
         byte[] bytes = dictionary.getArray(term);
         int offset = dictionary.getOffset(term);
         int termLength = dictionary.getLength(term);
@@ -77,11 +76,10 @@ public final class DocumentTable {
             return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
         }
         int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
-        int nextIndex = documents.size();
+        int nextIndex = getSize();
         Document document = addDocument(urlTerm, supplier, visit);
-        if (documents.size() > nextIndex) {
-            document.linkSource = sourceTerm;
-            document.linkPredicate = predicate;
+        if (getSize() > nextIndex) {
+            document.setLink(sourceTerm, predicate);
         }
         return document;
     }
@@ -107,7 +105,7 @@ public final class DocumentTable {
     /** Returns whether only speculative documents have failed, were skipped or are anonymous copies. */
     public boolean isComplete() {
         long speculativeCount = speculativeIndexes.stream()
-                .mapToObj(index -> documents.get(index).getOutcome())
+                .mapToObj(index -> getDocument(index).getOutcome())
                 .filter(outcome -> outcome != null && outcome.reason() != null)
                 .count();
         return Arrays.stream(reasonCounts).sum() == speculativeCount;
@@ -120,32 +118,25 @@ public final class DocumentTable {
             settleDocument(document, DocumentOutcome.ofFailure(Reason.TOO_MANY_REDIRECTS, detail), triples);
             return;
         }
-        if (outcome instanceof DocumentOutcome.Read read) {
-            contents.storeContent(document, read, triples);
-        } else {
-            document.unreadOutcome = outcome;
-        }
+        contents.storeContent(document, outcome, triples);
         outcomeCounts[outcome.kind().ordinal()]++;
-        if (!(outcome instanceof DocumentOutcome.Unread)) {
-            contentBytes += OUTCOME_BYTES + (long) Integer.BYTES * triples.length;
-        }
         if (outcome.reason() != null) {
             reasonCounts[outcome.reason().ordinal()]++;
         }
     }
 
     public Document getDocument(int index) {
-        return documents.get(index);
+        return new Document(records, contents, index);
     }
 
     /** Loads the document at {@code index} into the processor's cache. */
     public void prefetchDocument(int index) {
-        Document document = documents.get(index);
-        prefetcher.consumeValue(document.getUrlTerm() + document.content.length);
+        Document document = getDocument(index);
+        prefetcher.consumeValue(document.getUrlTerm() + document.getFirstWaitingVisit());
     }
 
     public int getSize() {
-        return documents.size();
+        return records.getSize();
     }
 
     /** Returns a copy of the number of documents per {@link Outcome} ordinal. */
@@ -169,44 +160,46 @@ public final class DocumentTable {
     }
 
     public long getRetainedBytes() {
-        return contentBytes
+        return records.getRetainedBytes()
+                + contents.getRetainedBytes()
+                + visits.getRetainedBytes()
                 + losses.getRetainedBytes()
-                + (long) DOCUMENT_BYTES * documents.size()
-                + 4L * documentsByUrlTerm.length;
+                + indexesByUrlTerm.getRetainedBytes();
+    }
+
+    VisitTable getVisits() {
+        return visits;
     }
 
     private boolean addRedirect(Document source, String location) {
         int locationTerm = dictionary.internIri(location);
-        int chainLength = source.incomingRedirectCount + 1;
+        int chainLength = source.getIncomingRedirectCount() + 1;
         Document chainEnd = findDocument(locationTerm);
-        while (chainEnd != null && chainEnd.redirectTarget != null) {
-            chainEnd = chainEnd.redirectTarget;
+        while (chainEnd != null && chainEnd.getRedirectTarget() != null) {
+            chainEnd = chainEnd.getRedirectTarget();
             chainLength++;
         }
-        if (chainEnd == source || chainLength > MAX_REDIRECTS) {
+        if (source.equals(chainEnd) || chainLength > MAX_REDIRECTS) {
             return false;
         }
-        source.redirectTarget = addDocument(locationTerm, source, null);
-        chainEnd = source.followRedirects();
-        chainEnd.incomingRedirectCount = (byte) Math.max(chainEnd.incomingRedirectCount, chainLength);
+        source.setRedirectTarget(addDocument(locationTerm, source, NO_VISIT));
+        source.followRedirects().recordIncomingRedirects(chainLength);
         return true;
     }
 
     @Nullable
     Document findDocument(int urlTerm) {
-        return urlTerm < documentsByUrlTerm.length ? documentsByUrlTerm[urlTerm] : null;
+        int index = urlTerm < indexesByUrlTerm.getSize() ? indexesByUrlTerm.getField(urlTerm, 0) - 1 : -1;
+        return index < 0 ? null : getDocument(index);
     }
 
-    private Document addDocument(int urlTerm, @Nullable Document supplier, @Nullable Visit visit) {
+    private Document addDocument(int urlTerm, @Nullable Document supplier, int visit) {
         Document document = findDocument(urlTerm);
         if (document == null) {
-            document = new Document(documents.size(), urlTerm, supplier, visit);
-            documents.add(document);
-            documentsByUrlTerm = ObjectArrays.grow(documentsByUrlTerm, urlTerm + 1);
-            documentsByUrlTerm[urlTerm] = document;
-            if (supplier != null) {
-                supplier.isSupplier = true;
-            }
+            document = getDocument(records.addRecord());
+            document.setOrigin(urlTerm, supplier, visit);
+            indexesByUrlTerm.extendTo(urlTerm + 1);
+            indexesByUrlTerm.setField(urlTerm, 0, document.getIndex() + 1);
             discoveryListener.accept(document);
         }
         return document;

@@ -9,19 +9,23 @@ import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.PathAutomaton;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
- * Finds the steps from a term in a document in logarithmic time. A document's edges are one sorted array, each element
- * packing source term, automaton symbol and target term, in that order. Only symbols that have a transition get edges.
+ * Finds the steps from a term in a document in logarithmic time. A document's edges are a sorted range of a shared
+ * chunk, each element packing source term, automaton symbol and target term, in that order.
+ * Only symbols that have a transition get edges.
  */
 final class EdgeIndex {
     /** The width of a packed term id. */
     static final int TERM_BITS = 26;
 
     private static final int SYMBOL_BITS = Integer.numberOfTrailingZeros(2 * PathAutomaton.MAX_PREDICATES);
-    private static final int ARRAY_HEADER_BYTES = 16;
+    private static final int MAX_CHUNK_LENGTH = 4096;
 
     private final TermDictionary dictionary;
     private final Int2IntOpenHashMap predicateIndexesByTerm = new Int2IntOpenHashMap();
@@ -30,6 +34,8 @@ final class EdgeIndex {
     private final BitSet profileSymbols = new BitSet();
     private final int[] profilePredicates;
     private final LongArrayList buffer = new LongArrayList();
+    private final List<long[]> chunks = new ArrayList<>(List.of(LongArrays.EMPTY_ARRAY));
+    private int lastChunkSize;
     private long retainedBytes;
 
     EdgeIndex(PathAutomaton automaton, TermDictionary dictionary) {
@@ -65,11 +71,16 @@ final class EdgeIndex {
         return (int) edge & ((1 << TERM_BITS) - 1);
     }
 
-    /** Returns the position of the first edge from {@code source}, or -1. */
-    static int findFirstEdge(long[] edges, int source) {
+    /** Returns the position of the first edge from {@code source} in {@code document}, or -1. */
+    int findFirstEdge(Document document, int source) {
+        if (document.getEdgesChunk() < 0) {
+            buildEdges(document);
+        }
+        long[] chunk = chunks.get(document.getEdgesChunk());
         // No edge has the target NONE, so the search always yields an insertion point.
-        int position = -Arrays.binarySearch(edges, packEdge(source, 0, NONE)) - 1;
-        return position < edges.length && getSource(edges[position]) == source ? position : -1;
+        long key = packEdge(source, 0, NONE);
+        int position = -Arrays.binarySearch(chunk, document.getEdgesStart(), document.getEdgesEnd(), key) - 1;
+        return position < document.getEdgesEnd() && getSource(chunk[position]) == source ? position : -1;
     }
 
     /** Returns the selector of the triples that are steps on {@code symbol} from {@code source}, which may be NONE. */
@@ -92,9 +103,11 @@ final class EdgeIndex {
 
     /** Returns whether {@code document} links any term to an extended profile, without building its edges. */
     boolean hasProfileLinks(Document document) {
+        int[] triples = document.getContent();
+        int end = document.getTriplesEnd();
         for (int predicate : profilePredicates) {
-            for (int offset = document.triplesStart + 1; offset < document.triplesEnd; offset += 3) {
-                if (document.content[offset] == predicate) {
+            for (int offset = document.getTriplesStart() + 1; offset < end; offset += 3) {
+                if (triples[offset] == predicate) {
                     return true;
                 }
             }
@@ -102,34 +115,46 @@ final class EdgeIndex {
         return false;
     }
 
+    /** Returns the array to which the result of {@link #findFirstEdge} refers. */
     long[] getEdges(Document document) {
-        if (document.edges == null) {
-            document.edges = buildEdges(document);
-        }
-        return document.edges;
+        return chunks.get(document.getEdgesChunk());
     }
 
     long getRetainedBytes() {
         return retainedBytes + (long) Long.BYTES * buffer.elements().length;
     }
 
-    private long[] buildEdges(Document document) {
+    private void buildEdges(Document document) {
         if (dictionary.getSize() >= 1 << TERM_BITS) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the query read more than " + (1 << TERM_BITS) + " distinct terms");
         }
-        buffer.clear();
-        int[] triples = document.content;
-        for (int offset = document.triplesStart; offset < document.triplesEnd; offset += 3) {
+        int[] triples = document.getContent();
+        int end = document.getTriplesEnd();
+        for (int offset = document.getTriplesStart(); offset < end; offset += 3) {
             int predicateIndex = predicateIndexesByTerm.get(triples[offset + 1]);
             addEdge(triples[offset], PathAutomaton.toSymbol(predicateIndex, false), triples[offset + 2]);
             addEdge(triples[offset + 2], PathAutomaton.toSymbol(predicateIndex, true), triples[offset]);
         }
-        long[] edges = buffer.toLongArray();
-        Arrays.sort(edges);
-        retainedBytes += ARRAY_HEADER_BYTES + (long) Long.BYTES * edges.length;
-        return edges;
+        storeEdges(document);
+    }
+
+    private void storeEdges(Document document) {
+        long[] chunk = chunks.get(chunks.size() - 1);
+        if (buffer.size() > chunk.length - lastChunkSize) {
+            chunk = new long[Math.max(buffer.size(), Math.min(2 * chunk.length, MAX_CHUNK_LENGTH))];
+            chunks.add(chunk);
+            lastChunkSize = 0;
+            retainedBytes += (long) Long.BYTES * chunk.length;
+        }
+        int start = lastChunkSize;
+        lastChunkSize += buffer.size();
+        buffer.getElements(0, chunk, start, buffer.size());
+        Arrays.sort(chunk, start, lastChunkSize);
+        document.setEdges(chunks.size() - 1, start, lastChunkSize);
+        buffer.clear();
+        buffer.trim(MAX_CHUNK_LENGTH);
     }
 
     private void addEdge(int source, int symbol, int target) {

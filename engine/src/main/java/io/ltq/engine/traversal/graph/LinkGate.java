@@ -2,6 +2,7 @@ package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
+import io.ltq.engine.rdf.ByteStringTable;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
 import java.util.ArrayDeque;
@@ -11,7 +12,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Decides which of the documents that the walk of the {@code query} rule finds enter the table under {@code demand}.
@@ -22,20 +22,25 @@ import java.util.function.Consumer;
  */
 public final class LinkGate {
     private static final int PROFILE_LINK_BYTES = 64;
+    private static final int URL_FILTER_MASK = (1 << 15) - 1;
 
     private final TermDictionary dictionary;
     private final DocumentTable documents;
-    private final HeldLinks heldLinks;
+    private final HeldLinks heldLinks = new HeldLinks();
     private final BitSet demandedUrlTerms = new BitSet();
     private final BitSet releasedUrlTerms = new BitSet();
     private final Map<Document, List<Document>> profilesByDocument = new HashMap<>();
-    private Consumer<HeldLinks.Link> linkFollower = link -> {};
+
+    /** Has a bit for the hash of each URL that is released or in the table, which spares most links a dictionary lookup. */
+    private final BitSet urlFilter = new BitSet(URL_FILTER_MASK + 1);
+
+    private HeldLinks.LinkConsumer linkFollower = (edge, state, visit, supplierIndex) -> {};
+    private int filteredDocumentCount;
     private int profileLinkCount;
 
     public LinkGate(TermDictionary dictionary, DocumentTable documents) {
         this.dictionary = dictionary;
         this.documents = documents;
-        heldLinks = new HeldLinks(dictionary);
     }
 
     /** Returns the term of the URL of the document of {@code term}, or NONE if it has none. */
@@ -52,7 +57,7 @@ public final class LinkGate {
     public void releaseUrl(int urlTerm) {
         if (!releasedUrlTerms.get(urlTerm)) {
             releasedUrlTerms.set(urlTerm);
-            heldLinks.removeLinks(urlTerm, linkFollower);
+            heldLinks.removeLinks(addToFilter(urlTerm), linkFollower);
         }
     }
 
@@ -87,9 +92,9 @@ public final class LinkGate {
                 Document document = stack.pop();
                 if (!indexes.get(document.getIndex())) {
                     indexes.set(document.getIndex());
-                    if (document.redirectTarget != null) {
-                        stack.push(document.redirectTarget);
-                    } else if (document.hasProfileLinks) {
+                    if (document.getRedirectTarget() != null) {
+                        stack.push(document.getRedirectTarget());
+                    } else if (document.hasProfileLinks()) {
                         stack.addAll(profilesByDocument.getOrDefault(document, List.of()));
                     }
                 }
@@ -99,25 +104,36 @@ public final class LinkGate {
     }
 
     public long getRetainedBytes() {
-        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE
+        return (demandedUrlTerms.size() + releasedUrlTerms.size() + urlFilter.size()) / Byte.SIZE
                 + heldLinks.getRetainedBytes()
                 + (long) PROFILE_LINK_BYTES * profileLinkCount;
     }
 
     /** Sets the action that takes a held link up again. It must offer the link to {@link #holdLink} once more. */
-    void setLinkFollower(Consumer<HeldLinks.Link> follower) {
+    void setLinkFollower(HeldLinks.LinkConsumer follower) {
         linkFollower = follower;
     }
 
     /** Holds a link back unless its URL is released or in the table, or it has none, and returns whether it did. */
-    boolean holdLink(long edge, int state, Visit visit, Document supplier) {
+    boolean holdLink(long edge, int state, int visit, Document supplier) {
         int term = EdgeIndex.getTarget(edge);
+        byte[] bytes = dictionary.getArray(term);
+        int offset = dictionary.getOffset(term);
         int urlLength = findUrlLength(term);
-        int urlTerm = dictionary.findEncoded(dictionary.getArray(term), dictionary.getOffset(term), urlLength);
-        if (urlLength == 0 || releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
+        if (urlLength == 0) {
             return false;
         }
-        heldLinks.addLink(new HeldLinks.Link(edge, state, visit, supplier), urlLength);
+        while (filteredDocumentCount < documents.getSize()) {
+            addToFilter(documents.getDocument(filteredDocumentCount++).getUrlTerm());
+        }
+        int urlHash = ByteStringTable.hashBytes(bytes, offset, urlLength);
+        if (urlFilter.get(urlHash & URL_FILTER_MASK)) {
+            int urlTerm = dictionary.findEncoded(bytes, offset, urlLength);
+            if (releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
+                return false;
+            }
+        }
+        heldLinks.addLink(urlHash, edge, state, visit, supplier.getIndex());
         return true;
     }
 
@@ -127,6 +143,14 @@ public final class LinkGate {
                 .computeIfAbsent(document, unused -> new ArrayList<>(1))
                 .add(profile);
         profileLinkCount++;
+    }
+
+    /** Returns the hash of {@code urlTerm}. */
+    private int addToFilter(int urlTerm) {
+        int urlHash = ByteStringTable.hashBytes(
+                dictionary.getArray(urlTerm), dictionary.getOffset(urlTerm), dictionary.getLength(urlTerm));
+        urlFilter.set(urlHash & URL_FILTER_MASK);
+        return urlHash;
     }
 
     private int findUrlLength(int term) {

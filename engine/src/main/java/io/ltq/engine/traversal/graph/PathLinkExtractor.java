@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a {@link PathAutomaton} through the documents read. A term found in a state is expanded twice: in the document
- * that supplied it, and, as a {@link Visit}, in its own document once that is read, which may have been long before.
+ * that supplied it, and, as a {@linkplain VisitTable visit}, in its own document once that is read, which may have been long before.
  * A visit also leads to one in each document of the term's extended profile.
  *
  * <p>Most terms are in a state without transitions and have no extended profile. The first such term of a document is
@@ -33,18 +34,17 @@ final class PathLinkExtractor implements LinkExtractor {
     /** The state of a visit or an expansion that only follows the links to an extended profile. */
     private static final int PROFILE_STATE = -1;
 
-    private static final int VISIT_BYTES = 32;
-    private static final int EXPANSION_BYTES = 32;
+    private static final int EXPANSION_BYTES = 56;
     private static final int EXPANSION_KEY_BYTES = 16;
 
     /** A cursor over the edges from one term in {@code document}, as part of the walk of {@code visit}. */
     private static final class Expansion {
-        final Visit visit;
+        final int visit;
         final Document document;
         final int state;
         int position;
 
-        Expansion(Visit visit, Document document, int state, int position) {
+        Expansion(int visit, Document document, int state, int position) {
             this.visit = visit;
             this.document = document;
             this.state = state;
@@ -56,11 +56,12 @@ final class PathLinkExtractor implements LinkExtractor {
     private final TermDictionary dictionary;
     private final DocumentTable documents;
     private final @Nullable LinkGate gate;
+    private final VisitTable visits;
     private final EdgeIndex edgeIndex;
     private final BitSet[] visitedTermsByState;
     private final LongOpenHashSet expansionKeys = new LongOpenHashSet();
     private final Queue<Expansion> expansions = new ArrayDeque<>();
-    private long visitBytes;
+    private long visitedTermBytes;
 
     PathLinkExtractor(
             PathAutomaton automaton, TermDictionary dictionary, DocumentTable documents, @Nullable LinkGate gate) {
@@ -68,16 +69,18 @@ final class PathLinkExtractor implements LinkExtractor {
         this.dictionary = dictionary;
         this.documents = documents;
         this.gate = gate;
+        visits = documents.getVisits();
         edgeIndex = new EdgeIndex(automaton, dictionary);
         visitedTermsByState = new BitSet[automaton.getStateCount()];
         Arrays.setAll(visitedTermsByState, state -> new BitSet());
         if (gate != null) {
-            gate.setLinkFollower(link -> followLink(link.edge, link.state, link.visit, link.supplier));
+            gate.setLinkFollower((edge, state, visit, supplierIndex) ->
+                    followLink(edge, state, visit, documents.getDocument(supplierIndex)));
         }
         for (PathAutomaton.Start start : automaton.getStarts()) {
             Document document = documents.addSeed(start.seed());
             documents.getLosses().recordState(document, start.state());
-            addVisit(dictionary.internIri(start.seed()), start.state(), document, null);
+            addVisit(dictionary.internIri(start.seed()), start.state(), document, NO_VISIT);
         }
     }
 
@@ -99,15 +102,17 @@ final class PathLinkExtractor implements LinkExtractor {
 
     @Override
     public void onDocumentSettled(Document document) {
-        document.hasProfileLinks = edgeIndex.hasProfileLinks(document);
-        if (document.profileSubject != NONE && mayHaveProfileLinks(document)) {
-            startVisit(new Visit(document.profileSubject, PROFILE_STATE, document, document.discoveringVisit));
+        if (edgeIndex.hasProfileLinks(document)) {
+            document.markProfileLinks();
         }
-        Visit visit = document.firstWaitingVisit;
-        document.firstWaitingVisit = null;
-        while (visit != null) {
-            Visit nextVisit = visit.nextWaitingVisit;
-            visit.nextWaitingVisit = null;
+        int profileSubject = document.getProfileSubject();
+        if (profileSubject != NONE && mayHaveProfileLinks(document)) {
+            startVisit(visits.addVisit(profileSubject, PROFILE_STATE, document, document.getDiscoveringVisit()));
+        }
+        int visit = document.getFirstWaitingVisit();
+        document.setFirstWaitingVisit(NO_VISIT);
+        while (visit != NO_VISIT) {
+            int nextVisit = visits.getNextWaitingVisit(visit);
             startVisit(visit);
             visit = nextVisit;
         }
@@ -115,12 +120,12 @@ final class PathLinkExtractor implements LinkExtractor {
 
     @Override
     public @Nullable OutgoingLinks findCertainLinks(Document document) {
-        Visit visit = document.firstWaitingVisit;
-        if (visit == null || visit.state == PROFILE_STATE || !isOwnDocument(visit, document)) {
+        int visit = document.getFirstWaitingVisit();
+        if (visit == NO_VISIT || visits.getState(visit) == PROFILE_STATE || !isOwnDocument(visit, document)) {
             return null;
         }
         IntList predicates = new IntArrayList();
-        for (PathAutomaton.Transition transition : automaton.getTransitions(visit.state)) {
+        for (PathAutomaton.Transition transition : automaton.getTransitions(visits.getState(visit))) {
             BitSet symbols = transition.symbols();
             for (int symbol = symbols.nextSetBit(0); symbol >= 0; symbol = symbols.nextSetBit(symbol + 1)) {
                 if (!PathAutomaton.isInverse(symbol) && edgeIndex.getPredicate(symbol) != NONE) {
@@ -128,7 +133,7 @@ final class PathLinkExtractor implements LinkExtractor {
                 }
             }
         }
-        return predicates.isEmpty() ? null : new OutgoingLinks(visit.term, predicates);
+        return predicates.isEmpty() ? null : new OutgoingLinks(visits.getTerm(visit), predicates);
     }
 
     @Override
@@ -143,7 +148,7 @@ final class PathLinkExtractor implements LinkExtractor {
             Expansion expansion = expansions.element();
             long[] edges = edgeIndex.getEdges(expansion.document);
             long edge = edges[expansion.position++];
-            if (expansion.position == edges.length
+            if (expansion.position == expansion.document.getEdgesEnd()
                     || EdgeIndex.getSource(edges[expansion.position]) != EdgeIndex.getSource(edge)) {
                 expansions.remove();
             }
@@ -167,14 +172,14 @@ final class PathLinkExtractor implements LinkExtractor {
     @Override
     public long getRetainedBytes() {
         return edgeIndex.getRetainedBytes()
-                + visitBytes
+                + visitedTermBytes
                 + (long) EXPANSION_KEY_BYTES * expansionKeys.size()
                 + (long) EXPANSION_BYTES * expansions.size();
     }
 
     /** Returns false for a redirect's target and for an extended profile. */
-    private static boolean isOwnDocument(Visit visit, Document document) {
-        return visit.document == document && !visit.isInProfile;
+    private boolean isOwnDocument(int visit, Document document) {
+        return visits.getDocumentIndex(visit) == document.getIndex() && !visits.isInProfile(visit);
     }
 
     private void addSelectors(int source, int state, Set<TripleSelector> selectors) {
@@ -191,7 +196,7 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     /** Continues the walk of {@code visit} in the own document of the target of {@code edge}. */
-    private void followLink(long edge, int state, Visit visit, Document supplier) {
+    private void followLink(long edge, int state, int visit, Document supplier) {
         if (gate != null && gate.holdLink(edge, state, visit, supplier)) {
             return;
         }
@@ -201,13 +206,13 @@ final class PathLinkExtractor implements LinkExtractor {
         }
         documents.getLosses().recordState(ownDocument, state);
         int term = EdgeIndex.getTarget(edge);
-        if (ownDocument != supplier && !automaton.getTransitions(state).isEmpty()) {
+        if (!ownDocument.equals(supplier) && !automaton.getTransitions(state).isEmpty()) {
             addVisit(term, state, ownDocument, visit);
         } else if (automaton.usesExtendedProfile(state)) {
             if (!ownDocument.isSettled()
-                    && ownDocument.profileSubject == NONE
-                    && ownDocument.discoveringVisit == visit) {
-                ownDocument.profileSubject = term;
+                    && ownDocument.getProfileSubject() == NONE
+                    && ownDocument.getDiscoveringVisit() == visit) {
+                ownDocument.setProfileSubject(term);
             } else if (mayHaveProfileLinks(ownDocument)) {
                 addVisit(term, state, ownDocument, visit);
             }
@@ -222,59 +227,58 @@ final class PathLinkExtractor implements LinkExtractor {
             if (gate != null) {
                 gate.addProfileLink(origin.document, profile);
             }
-            Visit visit = new Visit(origin.visit.term, origin.visit.state, profile, origin.visit);
-            visit.isInProfile = true;
-            int state = visit.state == PROFILE_STATE ? origin.visit.document.firstState : visit.state;
-            documents.getLosses().recordState(profile, state);
-            visitBytes += VISIT_BYTES;
-            startVisit(visit);
+            int state = visits.getState(origin.visit);
+            Document visited = documents.getDocument(visits.getDocumentIndex(origin.visit));
+            documents.getLosses().recordState(profile, state == PROFILE_STATE ? visited.getFirstState() : state);
+            startVisit(visits.addProfileVisit(origin.visit, profile));
         }
     }
 
-    private @Nullable Document addLink(long edge, Visit visit, Document supplier) {
+    private @Nullable Document addLink(long edge, int visit, Document supplier) {
         int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
         return documents.addLink(EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), supplier, visit);
     }
 
     private static boolean mayHaveProfileLinks(Document document) {
-        return document.hasProfileLinks || document.redirectTarget != null || !document.isSettled();
+        return document.hasProfileLinks() || document.getRedirectTarget() != null || !document.isSettled();
     }
 
-    private void addVisit(int term, int state, Document ownDocument, @Nullable Visit parent) {
+    private void addVisit(int term, int state, Document ownDocument, int parent) {
         BitSet visitedTerms = visitedTermsByState[state];
         if (!visitedTerms.get(term)) {
             int previousBitCount = visitedTerms.size();
             visitedTerms.set(term);
-            visitBytes += VISIT_BYTES + (visitedTerms.size() - previousBitCount) / Byte.SIZE;
-            startVisit(new Visit(term, state, ownDocument, parent));
+            visitedTermBytes += (visitedTerms.size() - previousBitCount) / Byte.SIZE;
+            startVisit(visits.addVisit(term, state, ownDocument, parent));
         }
     }
 
-    private void startVisit(Visit visit) {
-        Document document = visit.document.followRedirects();
+    private void startVisit(int visit) {
+        Document document =
+                documents.getDocument(visits.getDocumentIndex(visit)).followRedirects();
         if (!document.isSettled()) {
-            visit.nextWaitingVisit = document.firstWaitingVisit;
-            document.firstWaitingVisit = visit;
+            visits.addWaitingVisit(visit, document);
         } else if (document.hasTriples()) {
-            if (visit.state != PROFILE_STATE
-                    && !automaton.getTransitions(visit.state).isEmpty()) {
-                addExpansion(visit, document, visit.term, visit.state);
+            int state = visits.getState(visit);
+            if (state != PROFILE_STATE && !automaton.getTransitions(state).isEmpty()) {
+                addExpansion(visit, document, visits.getTerm(visit), state);
             }
-            if (document.hasProfileLinks && !visit.isInProfile) {
+            if (document.hasProfileLinks() && !visits.isInProfile(visit)) {
                 addProfileExpansion(visit, document);
             }
         }
     }
 
-    private void addProfileExpansion(Visit visit, Document document) {
-        int position = EdgeIndex.findFirstEdge(edgeIndex.getEdges(document), visit.term);
-        if (position >= 0 && (visit.state == PROFILE_STATE || automaton.usesExtendedProfile(visit.state))) {
+    private void addProfileExpansion(int visit, Document document) {
+        int position = edgeIndex.findFirstEdge(document, visits.getTerm(visit));
+        int state = visits.getState(visit);
+        if (position >= 0 && (state == PROFILE_STATE || automaton.usesExtendedProfile(state))) {
             expansions.add(new Expansion(visit, document, PROFILE_STATE, position));
         }
     }
 
-    private void addExpansion(Visit visit, Document document, int term, int state) {
-        int position = EdgeIndex.findFirstEdge(edgeIndex.getEdges(document), term);
+    private void addExpansion(int visit, Document document, int term, int state) {
+        int position = edgeIndex.findFirstEdge(document, term);
         long key = ((((long) document.getIndex() << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
         if (position >= 0 && expansionKeys.add(key)) {
             expansions.add(new Expansion(visit, document, state, position));

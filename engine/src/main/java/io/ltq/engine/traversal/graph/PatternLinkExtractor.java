@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
@@ -66,23 +67,19 @@ final class PatternLinkExtractor implements LinkExtractor {
         return 0;
     }
 
-    private void extractLinks(Document document, int offset) {
-        applyPatterns(variableSubjectPatterns, document, offset);
-        applyPatterns(patternsBySubject.getOrDefault(document.content[offset], List.of()), document, offset);
+    private void extractLinks(int[] triples, int offset, int documentIndex) {
+        applyPatterns(variableSubjectPatterns, triples, offset, documentIndex);
+        applyPatterns(patternsBySubject.getOrDefault(triples[offset], List.of()), triples, offset, documentIndex);
     }
 
-    private void applyPatterns(List<EncodedPattern> patterns, Document document, int offset) {
+    private void applyPatterns(List<EncodedPattern> patterns, int[] triples, int offset, int documentIndex) {
         for (int index = 0; index < patterns.size(); index++) {
             EncodedPattern pattern = patterns.get(index);
-            if (pattern.matchesTriple(document.content, offset)) {
+            if (pattern.matchesTriple(triples, offset)) {
+                Document supplier = documents.getDocument(documentIndex);
                 for (int position : pattern.linkPositions) {
-                    int sourceTerm = document.content[offset + 2 - position];
-                    documents.addLink(
-                            sourceTerm,
-                            document.content[offset + 1],
-                            document.content[offset + position],
-                            document,
-                            null);
+                    int sourceTerm = triples[offset + 2 - position];
+                    documents.addLink(sourceTerm, triples[offset + 1], triples[offset + position], supplier, NO_VISIT);
                 }
             }
         }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -19,21 +18,21 @@ import java.util.function.Predicate;
  * patterns, counts for every pattern: only the chains of a query say which document is read for what.
  */
 public final class PatternLosses {
-    static final short NO_STATE = -1;
+    static final int NO_STATE = -1;
 
     private static final int KEY_BYTES = 16;
 
-    private final List<Document> documents;
+    private final DocumentTable documents;
     private final LongOpenHashSet furtherStateKeys = new LongOpenHashSet(0);
 
-    PatternLosses(List<Document> documents) {
+    PatternLosses(DocumentTable documents) {
         this.documents = documents;
     }
 
     void recordState(Document document, int state) {
-        if (document.firstState == NO_STATE) {
-            document.firstState = (short) state;
-        } else if (document.firstState != state && !document.isRead()) {
+        if (document.getFirstState() == NO_STATE) {
+            document.setFirstState(state);
+        } else if (document.getFirstState() != state && !document.isRead()) {
             furtherStateKeys.add((long) document.getIndex() * PathAutomaton.MAX_STATES + state);
         }
     }
@@ -42,10 +41,12 @@ public final class PatternLosses {
     public int[] countDocuments(int patternCount, IntFunction<BitSet> patternsOfState, Predicate<Document> isCounted) {
         Map<Document, BitSet> furtherPatterns = collectFurtherPatterns(patternsOfState);
         Object2IntOpenHashMap<BitSet> countsByPatterns = new Object2IntOpenHashMap<>();
-        for (Document document : documents) {
+        for (int documentIndex = 0; documentIndex < documents.getSize(); documentIndex++) {
+            Document document = documents.getDocument(documentIndex);
             if (isLost(document) && isCounted.test(document)) {
-                BitSet patterns =
-                        document.firstState == NO_STATE ? new BitSet() : patternsOfState.apply(document.firstState);
+                BitSet patterns = document.getFirstState() == NO_STATE
+                        ? new BitSet()
+                        : patternsOfState.apply(document.getFirstState());
                 BitSet further = furtherPatterns.get(document);
                 if (further != null) {
                     further.or(patterns);
@@ -70,12 +71,13 @@ public final class PatternLosses {
     private Map<Document, BitSet> collectFurtherPatterns(IntFunction<BitSet> patternsOfState) {
         Map<Document, BitSet> patterns = new HashMap<>();
         furtherStateKeys.forEach((long key) -> addPatterns(
-                documents.get((int) (key / PathAutomaton.MAX_STATES)),
+                documents.getDocument((int) (key / PathAutomaton.MAX_STATES)),
                 patternsOfState.apply((int) (key % PathAutomaton.MAX_STATES)),
                 patterns));
-        for (Document document : documents) {
-            if (document.redirectTarget != null && document.firstState != NO_STATE) {
-                addPatterns(document, patternsOfState.apply(document.firstState), patterns);
+        for (int documentIndex = 0; documentIndex < documents.getSize(); documentIndex++) {
+            Document document = documents.getDocument(documentIndex);
+            if (document.getRedirectTarget() != null && document.getFirstState() != NO_STATE) {
+                addPatterns(document, patternsOfState.apply(document.getFirstState()), patterns);
             }
         }
         return patterns;
@@ -89,7 +91,7 @@ public final class PatternLosses {
     }
 
     private static boolean isLost(Document document) {
-        DocumentOutcome outcome = document.unreadOutcome;
+        DocumentOutcome outcome = document.isRead() ? null : document.getOutcome();
         return outcome != null && (outcome.kind() == Outcome.FAILED || outcome.kind() == Outcome.SKIPPED);
     }
 }

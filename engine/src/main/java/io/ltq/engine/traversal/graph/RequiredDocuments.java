@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.ErrorCode;
@@ -14,7 +15,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -105,7 +105,7 @@ public final class RequiredDocuments implements LinkExtractor {
         if (document == null) {
             Document supplier = requireNonNull(
                     documents.findDocument(requireNonNull(copy.getSupplier()).getUrlTerm()));
-            document = documents.addLink(NONE, NONE, copy.getUrlTerm(), supplier, null);
+            document = documents.addLink(NONE, NONE, copy.getUrlTerm(), supplier, NO_VISIT);
         }
         if (document == null) {
             throw createFailure(copy, "it is outside reachability.within");
@@ -126,8 +126,7 @@ public final class RequiredDocuments implements LinkExtractor {
             throw createFailure(document, describeOutcome(outcome));
         }
         Document copy = copiesByIndex.get(document.getIndex());
-        copies.settleDocument(
-                copy, outcome, Arrays.copyOfRange(document.content, document.triplesStart, document.triplesEnd));
+        copies.settleDocument(copy, outcome, document.copyTriples());
         extractor.onDocumentSettled(copy);
         unsettledCount--;
     }

@@ -5,15 +5,17 @@ import java.util.Queue;
 
 /** Passes the triples of queued documents to a consumer, a bounded number at a time. */
 public final class TripleQueue {
-    /** Receives the triple at {@code offset} of {@link Document#getContent}. */
+    /** Receives the subject, predicate and object that start at {@code offset} of {@code triples}. */
     @FunctionalInterface
     public interface TripleConsumer {
-        void acceptTriple(Document document, int offset);
+        void acceptTriple(int[] triples, int offset, int documentIndex);
     }
 
     private final Queue<Document> documents = new ArrayDeque<>();
     private final TripleConsumer consumer;
-    private int offset;
+
+    /** The number of consumed terms of the first document. */
+    private int consumedTermCount;
 
     public TripleQueue(TripleConsumer consumer) {
         this.consumer = consumer;
@@ -32,13 +34,18 @@ public final class TripleQueue {
     /** Consumes at most {@code maxCount} triples and returns their number. */
     public int drainTriples(int maxCount) {
         int count = 0;
-        for (; count < maxCount && !documents.isEmpty(); count++) {
+        while (count < maxCount && !documents.isEmpty()) {
             Document document = documents.element();
-            consumer.acceptTriple(document, document.triplesStart + offset);
-            offset += 3;
-            if (document.triplesStart + offset == document.triplesEnd) {
+            int[] triples = document.getContent();
+            int end = document.getTriplesEnd();
+            int offset = document.getTriplesStart() + consumedTermCount;
+            for (; count < maxCount && offset < end; count++, offset += 3) {
+                consumer.acceptTriple(triples, offset, document.getIndex());
+            }
+            consumedTermCount = offset - document.getTriplesStart();
+            if (offset == end) {
                 documents.remove();
-                offset = 0;
+                consumedTermCount = 0;
             }
         }
         return count;

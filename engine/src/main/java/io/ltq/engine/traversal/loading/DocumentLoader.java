@@ -68,9 +68,11 @@ public final class DocumentLoader {
     }
 
     /** While suppressed, foreground responses are work but cause no wake-up. */
-public void setForegroundWakeUpSuppressed(boolean isSuppressed) { requester.getForegroundResults().setWakeUpSuppressed(isSuppressed); }
+    public void setForegroundWakeUpSuppressed(boolean isSuppressed) {
+        requester.getForegroundResults().setWakeUpSuppressed(isSuppressed);
+    }
 
-public boolean isBackgroundPaused() {
+    public boolean isBackgroundPaused() {
         return requester.getBackgroundResults().isPaused();
     }
 

@@ -62,18 +62,21 @@ final class ResultQueue implements FetchListener {
         } finally {
             lock.unlock();
         }
-        if (!isWakeUpSuppressed) { action.run();
+        if (!isWakeUpSuppressed) {
+            action.run();
         }
     }
 
     /** While paused, new results cause no wake-up and are not visible. Check {@link #hasResults} after resuming. */
     void setPaused(boolean shouldPause) {
         isPaused = shouldPause;
-setWakeUpSuppressed(shouldPause);
-}
+        setWakeUpSuppressed(shouldPause);
+    }
 
-/** While suppressed, new results are visible but cause no wake-up. Check {@link #hasResults} afterwards. */
-void setWakeUpSuppressed(boolean shouldSuppress) { isWakeUpSuppressed = shouldSuppress; }
+    /** While suppressed, new results are visible but cause no wake-up. Check {@link #hasResults} afterwards. */
+    void setWakeUpSuppressed(boolean shouldSuppress) {
+        isWakeUpSuppressed = shouldSuppress;
+    }
 
     boolean isPaused() {
         return isPaused;
