@@ -30,7 +30,16 @@ Owners have no remote contexts, because those are fetched with the query's crede
 | The same with a remote context of 2,500 terms | 279, 298, 270 | 22, 28, 23 |
 | 20 KB with that context | 2,320, 2,416, 2,292 | 238, 281, 263 |
 
-In those runs an owner scanned a body before it found the remote context. It now looks at the first bytes; docs/apps/documents.md has the resulting figures.
+In those runs an owner scanned a body before it found the remote context. It now looks at the first bytes, which gave these
+medians and ranges of three runs of `FormatBenchmark 2`, on four cores of an AMD EPYC with JDK 25:
+
+| Size | Turtle | JSON-LD | JSON-LD with a remote context of 2,500 terms |
+| --- | --- | --- | --- |
+| 1 KB | 9 (9-10) | 14 (13-18) | 20 (19-21) |
+| 20 KB | 99 (91-100) | 190 (187-225) | 226 (217-226) |
+| 70 KB | 318 (298-319) | | |
+| 500 KB | 2,373 (2,104-2,384) | | |
+| 600 KB, in the pool | 3,132 (3,118-3,529) | | |
 
 ## Agreement with Titanium
 `JsonLdFuzzTest` generates documents with scoped and remote contexts and every container. The first 3,000 gave 163 disagreements. Shrinking them left two

@@ -1,4 +1,23 @@
-/** Who is in the cluster, which node owns which pods, and the lease under which it may send to them. */
+/**
+ * Who is in the cluster, which node owns which pods, and the lease under which it may send to them.
+ *
+ * <p>A member is removed if it stops renewing its lease ({@code FailureDetector}), renews it too late ({@code
+ * LateRenewalDetector}) or has the most broken peer connections ({@code PartitionDetector}). Safety depends on none of
+ * these detectors, only on the lease. Only monotonic clocks are used, and no clock value leaves its node.
+ *
+ * <p>After a lease has ended, its permits pass to the next owner in stages:
+ *
+ * <ol>
+ *   <li>For one second, every request of the old owner still counts at the pod.
+ *   <li>Then only its unanswered requests can count, so the standby permits are free.
+ *   <li>One second after the arrival bound, the others are free, except one: the old owner may be paused between its
+ *       lease check and a socket write.
+ *   <li>That permit is free once the old owner confirms the new view, rejoins or is replaced at its address, and at the
+ *       latest after {@code PermitTable.MAX_HOLDBACK_DURATION}.
+ * </ol>
+ *
+ * <p>docs/guarantees.md lists the assumptions.
+ */
 @NullMarked
 package io.ltq.cluster.membership;
 
