@@ -1,4 +1,6 @@
 package io.ltq.engine.evaluation.plan;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.ltq.engine.evaluation.dataset.DatasetInput;
 import io.ltq.engine.evaluation.expression.ExpressionContext;
@@ -32,7 +34,8 @@ public final class OperatorContext {
     private final SupportGraph supports = new SupportGraph(registry);
     private final Int2ObjectOpenHashMap<RowTable> correlationTables = new Int2ObjectOpenHashMap<>(0);
     private final Int2ObjectOpenHashMap<IntColumn> solvedFlags = new Int2ObjectOpenHashMap<>(0);
-    private final List<Supplier<String>> reports = new ArrayList<>();
+    private final Map<SharedNode, SharedNode.Source> sharedSources = new HashMap<>();
+private final List<Supplier<String>> reports = new ArrayList<>();
     private final TermDictionary dictionary;
     private final ExpressionContext expressions;
     private final TermOrder termOrder;
@@ -80,7 +83,17 @@ public final class OperatorContext {
         return solvedFlags.computeIfAbsent(idSlot, (int slot) -> registry.createColumn());
     }
 
-    public void addReport(Supplier<String> report) {
+    /** Returns the one source of {@code node}. Its rows have no supports. */
+SharedNode.Source getSharedSource(SharedNode node) {
+SharedNode.Source source = sharedSources.get(node);
+if (source == null) {
+source = new SharedNode.Source(createBlockedInput(node.getInput()), new RowTable(node.getSlots(), registry));
+sharedSources.put(node, source);
+}
+return source;
+}
+
+public void addReport(Supplier<String> report) {
         reports.add(report);
     }
 

@@ -47,7 +47,7 @@ final class OptionalPlanner {
         }
         PipelineBuilder right =
                 new PipelineBuilder(patterns, scope, patterns.planPattern(op.getRight(), scope, leftValues));
-        if (context.seesWholeDocuments()
+        if (context.isAuxiliary()
                 && op.getExprs() == null
                 && !scope.graph().getSlots().isEmpty()
                 && left.getSchema().emission() == Emission.STREAMING

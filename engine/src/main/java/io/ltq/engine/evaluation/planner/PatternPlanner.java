@@ -1,4 +1,9 @@
 package io.ltq.engine.evaluation.planner;
+import org.apache.jena.sparql.algebra.op.OpDistinct;
+import io.ltq.engine.evaluation.plan.Emission;
+import io.ltq.engine.evaluation.plan.SharedNode;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -37,7 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans graph patterns. Every row of a returned plan binds the partition slots of its {@link Scope}. */
 final class PatternPlanner {
-    private final PlanningContext context;
+    private record Subquery(Op op, Scope scope) {}
+
+private final PlanningContext context;
+private final Map<Subquery, PlanNode> sharedSubqueries = new HashMap<>();
 
     PatternPlanner(PlanningContext context) {
         this.context = context;
@@ -107,7 +115,7 @@ final class PatternPlanner {
         } else if (op instanceof OpTable values) {
             addValues(values, join);
         } else if (op instanceof OpModifier) {
-            join.addInput(new SelectPlanner(this, op, scope).planSubquery());
+            join.addInput(planSubquery(op, scope));
         } else {
             // DESCRIBE without a WHERE clause has no pattern.
             return op instanceof OpNull;
@@ -115,7 +123,14 @@ final class PatternPlanner {
         return true;
     }
 
-    private void addOperands(List<Op> operands, Scope scope, JoinBuilder join) {
+    /** Guards repeat the conditions that lead to their links, so an auxiliary query evaluates equal subqueries once. */
+private PlanNode planSubquery(Op op, Scope scope) {
+PlanNode plan = new SelectPlanner(this, op, scope).planSubquery();
+boolean isShareable = context.isAuxiliary() && op instanceof OpDistinct && scope.outerValues() == null && plan.getSchema().emission() == Emission.STREAMING;
+return isShareable ? sharedSubqueries.computeIfAbsent(new Subquery(op, scope), unused -> new SharedNode(plan)) : plan;
+}
+
+private void addOperands(List<Op> operands, Scope scope, JoinBuilder join) {
         for (Op operand : operands) {
             if (!addJoinOperands(operand, scope, join)) {
                 join.addInput(planPattern(operand, scope));

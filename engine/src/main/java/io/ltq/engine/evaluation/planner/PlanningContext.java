@@ -33,11 +33,11 @@ final class PlanningContext {
     private final PrefixMapping prefixes;
     private final GraphScope defaultGraph;
     private final @Nullable Set<String> namedGraphUrls;
-    private final boolean seesWholeDocuments;
+    private final boolean isAuxiliary;
     private int patternCount;
 
-    PlanningContext(Query query, boolean seesWholeDocuments) {
-        this.seesWholeDocuments = seesWholeDocuments;
+    PlanningContext(Query query, boolean isAuxiliary) {
+        this.isAuxiliary = isAuxiliary;
         boolean isRestricted = query.hasDatasetDescription();
         this.prefixes = query.getPrefixMapping();
         this.defaultGraph = new GraphScope(GraphScope.MERGED, isRestricted ? Set.copyOf(query.getGraphURIs()) : null);
@@ -106,9 +106,9 @@ final class PlanningContext {
         return new PatternNode(TriplePattern.of(triple, this::getSlot, graph, source), prefixes);
     }
 
-    /** Returns whether the operators run only when every document that has a triple has all of them. */
-    boolean seesWholeDocuments() {
-        return seesWholeDocuments;
+    /** Returns whether the query steers traversal, so that its operators run only between whole documents. */
+    boolean isAuxiliary() {
+        return isAuxiliary;
     }
 
     GraphScope getDefaultGraph() {

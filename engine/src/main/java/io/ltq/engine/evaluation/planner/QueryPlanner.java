@@ -29,10 +29,10 @@ public final class QueryPlanner {
     private final PatternPlanner patterns;
     private final Scope scope;
 
-    /** With {@code seesWholeDocuments}, the plan may assume that a document has all of its triples or none. */
-    public QueryPlanner(Query query, boolean seesWholeDocuments) {
+    /** With {@code isAuxiliary}, the plan may assume that a document has all of its triples or none, and omit supports. */
+    public QueryPlanner(Query query, boolean isAuxiliary) {
         this.query = query;
-        this.context = new PlanningContext(query, seesWholeDocuments);
+        this.context = new PlanningContext(query, isAuxiliary);
         this.patterns = new PatternPlanner(context);
         this.scope = Scope.ofGraph(context.getDefaultGraph());
     }
