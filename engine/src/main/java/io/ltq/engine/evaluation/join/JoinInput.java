@@ -33,7 +33,7 @@ final class JoinInput {
     /** Consumes the input's next row, if there is one, which makes it visible to probes. */
     boolean consumeRow() {
         if (scan != null) {
-            return scan.advanceRow();
+            return scan.skipRow();
         }
         if (!operator.advanceRow()) {
             return false;
