@@ -6,11 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.api.Json;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing buffer with the primitive encodings of the log format. {@link ByteReader} is its inverse. */
 final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
+    private static final VarHandle BIG_ENDIAN_LONGS =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private byte[] buffer = new byte[256];
     private int size;
@@ -46,6 +51,13 @@ final class ByteWriter {
         writeUnsigned((value << 1) ^ (value >> 63));
     }
 
+    /** Writes {@code value} in eight bytes, big-endian. */
+    void writeRawLong(long value) {
+        buffer = ByteArrays.grow(buffer, size + Long.BYTES, size);
+        BIG_ENDIAN_LONGS.set(buffer, size, value);
+        size += Long.BYTES;
+    }
+
     void writeRawBytes(byte[] bytes, int offset, int length) {
         buffer = ByteArrays.grow(buffer, size + length, size);
         System.arraycopy(bytes, offset, buffer, size, length);
@@ -73,13 +85,23 @@ final class ByteWriter {
         writeRawBytes(dictionary.getArray(term), dictionary.getOffset(term) + sharedLength, suffixLength);
     }
 
+    /** Grows the buffer once for {@code byteCount} more bytes. */
+    void reserveBytes(int byteCount) {
+        buffer = ByteArrays.ensureCapacity(buffer, size + byteCount, size);
+    }
+
     int getSize() {
         return size;
     }
 
     /** Returns the bytes written and empties the buffer. */
     byte[] takeBytes() {
-        byte[] bytes = Arrays.copyOf(buffer, size);
+        byte[] bytes = buffer;
+        if (size == buffer.length) {
+            buffer = ByteArrays.EMPTY_ARRAY;
+        } else {
+            bytes = Arrays.copyOf(buffer, size);
+        }
         size = 0;
         return bytes;
     }

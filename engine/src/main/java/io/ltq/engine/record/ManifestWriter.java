@@ -1,8 +1,10 @@
 package io.ltq.engine.record;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static io.ltq.engine.traversal.graph.DocumentOutcome.Read.SHA256_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
@@ -25,6 +27,7 @@ public final class ManifestWriter {
     static final int NO_SUPPLIER = -1;
 
     private static final int PREFETCH_COUNT = 64;
+    private static final int ESTIMATED_BYTES_BESIDE_HASH = 20;
 
     private final DocumentTable documents;
     private final TermDictionary dictionary;
@@ -42,6 +45,10 @@ public final class ManifestWriter {
 
     /** Encodes at most {@code maxCount} more documents, which must have outcomes, and returns whether any remain. */
     public boolean writeEntries(int maxCount) {
+        if (nextIndex == 0) {
+            int readCount = documents.getOutcomeCounts()[Outcome.READ.ordinal()];
+            output.reserveBytes(ESTIMATED_BYTES_BESIDE_HASH * documents.getSize() + SHA256_BYTES * readCount);
+        }
         for (int count = 0; count < maxCount && nextIndex < documents.getSize(); count++) {
             if (nextIndex % PREFETCH_COUNT == 0) {
                 prefetchEntries();

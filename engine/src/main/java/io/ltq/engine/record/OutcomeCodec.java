@@ -51,7 +51,10 @@ final class OutcomeCodec {
             int accessTag = read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED;
             output.writeUnsigned(read.isAnonymousCopy() ? READ_ANONYMOUS_COPY : accessTag);
             output.writeSigned(read.fetchedAtMillis() - previousFetchedAtMillis);
-            output.writeRawBytes(read.copySha256(), 0, SHA256_BYTES);
+            output.writeRawLong(read.hash0());
+            output.writeRawLong(read.hash1());
+            output.writeRawLong(read.hash2());
+            output.writeRawLong(read.hash3());
             previousFetchedAtMillis = read.fetchedAtMillis();
         } else if (outcome instanceof DocumentOutcome.Redirected redirect) {
             output.writeUnsigned(REDIRECTED);

@@ -89,14 +89,19 @@ final class ProbeRouter {
         BitSet covered = (BitSet) coveredBefore.clone();
         covered.set(input.getPosition());
         SlotSet inputSlots = input.getNode().getSlots();
-        List<Expression> completed = conditions.isEmpty() ? conditions : listCompletedConditions(boundBefore, inputSlots);
-return new Probe(input, inputSlots.intersection(boundBefore), covered, completed, context); }
+        List<Expression> completed =
+                conditions.isEmpty() ? conditions : listCompletedConditions(boundBefore, inputSlots);
+        return new Probe(input, inputSlots.intersection(boundBefore), covered, completed, context);
+    }
 
-private List<Expression> listCompletedConditions(SlotSet boundBefore, SlotSet inputSlots) {
-SlotSet missingBefore = allSlots.difference(boundBefore);
-SlotSet missingAfter = missingBefore.difference(inputSlots);
-return conditions.stream().filter(condition -> condition.getSlots().intersects(missingBefore) && !condition.getSlots().intersects(missingAfter)).toList();
-}
+    private List<Expression> listCompletedConditions(SlotSet boundBefore, SlotSet inputSlots) {
+        SlotSet missingBefore = allSlots.difference(boundBefore);
+        SlotSet missingAfter = missingBefore.difference(inputSlots);
+        return conditions.stream()
+                .filter(condition -> condition.getSlots().intersects(missingBefore)
+                        && !condition.getSlots().intersects(missingAfter))
+                .toList();
+    }
 
     private static SlotSet collectSlots(Stream<JoinInput> inputs) {
         return inputs.map(input -> input.getNode().getSlots()).reduce(SlotSet.EMPTY, SlotSet::union);

@@ -1,6 +1,4 @@
 package io.ltq.engine.evaluation.plan;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.ltq.engine.evaluation.dataset.DatasetInput;
 import io.ltq.engine.evaluation.expression.ExpressionContext;
@@ -14,7 +12,9 @@ import io.ltq.engine.evaluation.state.SupportGraph;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,7 +35,7 @@ public final class OperatorContext {
     private final Int2ObjectOpenHashMap<RowTable> correlationTables = new Int2ObjectOpenHashMap<>(0);
     private final Int2ObjectOpenHashMap<IntColumn> solvedFlags = new Int2ObjectOpenHashMap<>(0);
     private final Map<SharedNode, SharedNode.Source> sharedSources = new HashMap<>();
-private final List<Supplier<String>> reports = new ArrayList<>();
+    private final List<Supplier<String>> reports = new ArrayList<>();
     private final TermDictionary dictionary;
     private final ExpressionContext expressions;
     private final TermOrder termOrder;
@@ -84,16 +84,17 @@ private final List<Supplier<String>> reports = new ArrayList<>();
     }
 
     /** Returns the one source of {@code node}. Its rows have no supports. */
-SharedNode.Source getSharedSource(SharedNode node) {
-SharedNode.Source source = sharedSources.get(node);
-if (source == null) {
-source = new SharedNode.Source(createBlockedInput(node.getInput()), new RowTable(node.getSlots(), registry));
-sharedSources.put(node, source);
-}
-return source;
-}
+    SharedNode.Source getSharedSource(SharedNode node) {
+        SharedNode.Source source = sharedSources.get(node);
+        if (source == null) {
+            source =
+                    new SharedNode.Source(createBlockedInput(node.getInput()), new RowTable(node.getSlots(), registry));
+            sharedSources.put(node, source);
+        }
+        return source;
+    }
 
-public void addReport(Supplier<String> report) {
+    public void addReport(Supplier<String> report) {
         reports.add(report);
     }
 

@@ -1,28 +1,28 @@
 package io.ltq.engine.evaluation.planner;
-import org.apache.jena.sparql.algebra.op.OpDistinct;
-import io.ltq.engine.evaluation.plan.Emission;
-import io.ltq.engine.evaluation.plan.SharedNode;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.dataset.GraphScope;
 import io.ltq.engine.evaluation.join.BinaryJoinNode;
 import io.ltq.engine.evaluation.join.UnionNode;
+import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.plan.SharedNode;
 import io.ltq.engine.evaluation.scan.DocumentsNode;
 import io.ltq.engine.evaluation.scan.ValuesNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.op.OpBGP;
+import org.apache.jena.sparql.algebra.op.OpDistinct;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpGraph;
@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class PatternPlanner {
     private record Subquery(Op op, Scope scope) {}
 
-private final PlanningContext context;
-private final Map<Subquery, PlanNode> sharedSubqueries = new HashMap<>();
+    private final PlanningContext context;
+    private final Map<Subquery, PlanNode> sharedSubqueries = new HashMap<>();
 
     PatternPlanner(PlanningContext context) {
         this.context = context;
@@ -124,13 +124,18 @@ private final Map<Subquery, PlanNode> sharedSubqueries = new HashMap<>();
     }
 
     /** Guards repeat the conditions that lead to their links, so an auxiliary query evaluates equal subqueries once. */
-private PlanNode planSubquery(Op op, Scope scope) {
-PlanNode plan = new SelectPlanner(this, op, scope).planSubquery();
-boolean isShareable = context.isAuxiliary() && op instanceof OpDistinct && scope.outerValues() == null && plan.getSchema().emission() == Emission.STREAMING;
-return isShareable ? sharedSubqueries.computeIfAbsent(new Subquery(op, scope), unused -> new SharedNode(plan)) : plan;
-}
+    private PlanNode planSubquery(Op op, Scope scope) {
+        PlanNode plan = new SelectPlanner(this, op, scope).planSubquery();
+        boolean isShareable = context.isAuxiliary()
+                && op instanceof OpDistinct
+                && scope.outerValues() == null
+                && plan.getSchema().emission() == Emission.STREAMING;
+        return isShareable
+                ? sharedSubqueries.computeIfAbsent(new Subquery(op, scope), unused -> new SharedNode(plan))
+                : plan;
+    }
 
-private void addOperands(List<Op> operands, Scope scope, JoinBuilder join) {
+    private void addOperands(List<Op> operands, Scope scope, JoinBuilder join) {
         for (Op operand : operands) {
             if (!addJoinOperands(operand, scope, join)) {
                 join.addInput(planPattern(operand, scope));

@@ -16,17 +16,23 @@ public final class TableScan extends Operator {
 
     @Override
     public boolean advanceRow() {
-if (!skipRow()) { return false; }
-table.readRow(returnedRowCount - 1, row);
-return true;
-}
+        if (!skipRow()) {
+            return false;
+        }
+        table.readRow(returnedRowCount - 1, row);
+        return true;
+    }
 
-/** Works like {@link #advanceRow}, but leaves the row in the table. */
-public boolean skipRow() {
-if (returnedRowCount == table.getRowCount() || context.getPhase() == OperatorContext.Phase.PREVIEW || !budget.tryStep()) { return false; }
-returnedRowCount++;
-return true;
-}
+    /** Works like {@link #advanceRow}, but leaves the row in the table. */
+    public boolean skipRow() {
+        if (returnedRowCount == table.getRowCount()
+                || context.getPhase() == OperatorContext.Phase.PREVIEW
+                || !budget.tryStep()) {
+            return false;
+        }
+        returnedRowCount++;
+        return true;
+    }
 
     public RowTable getTable() {
         return table;

@@ -22,10 +22,10 @@ public final class RowIndex {
     /** Bounds the work that {@link #extendTo} defers to one later lookup, which cannot be suspended. */
     private static final int MAX_UNHASHED_ROWS = 16_384;
 
-/** Smaller indexes grow faster, since for them rehashing costs more than memory. */
-private static final int MAX_QUADRUPLED_BUCKETS = 2048;
+    /** Smaller indexes grow faster, since for them rehashing costs more than memory. */
+    private static final int MAX_QUADRUPLED_BUCKETS = 2048;
 
-private static final int NO_BUCKET = -1;
+    private static final int NO_BUCKET = -1;
 
     private final RowTable table;
     private final StateRegistry registry;
@@ -43,8 +43,8 @@ private static final int NO_BUCKET = -1;
 
     private int coveredRowCount;
 
-/** The greatest value that {@link #internRow} has seen in a key. */
-private int maxInternedValue;
+    /** The greatest value that {@link #internRow} has seen in a key. */
+    private int maxInternedValue;
 
     RowIndex(RowTable table, int[] keySlots, StateRegistry registry) {
         this.table = table;
@@ -95,9 +95,11 @@ private int maxInternedValue;
     int internRow(int[] row) {
         coveredRowCount = table.getRowCount();
         int previousMaxValue = maxInternedValue;
-for (int slot : keySlots) { maxInternedValue = Math.max(maxInternedValue, row[slot]); }
-// Term ids ascend with time, so most new rows have a term that proves them new.
-int rowIndex = maxInternedValue > previousMaxValue ? NO_ROW : findMatch(row);
+        for (int slot : keySlots) {
+            maxInternedValue = Math.max(maxInternedValue, row[slot]);
+        }
+        // Term ids ascend with time, so most new rows have a term that proves them new.
+        int rowIndex = maxInternedValue > previousMaxValue ? NO_ROW : findMatch(row);
         return rowIndex == NO_ROW ? table.addRow(row) : rowIndex;
     }
 
@@ -130,11 +132,15 @@ int rowIndex = maxInternedValue > previousMaxValue ? NO_ROW : findMatch(row);
 
     private void insertCoveredRows() {
         int bucket = NO_BUCKET;
-while (rowCount < coveredRowCount) {
-bucket = findBucketAfter(bucket, rowCount);
-insertNextRow(bucket);
-if (2 * keyCount > buckets.length) { growBuckets(); bucket = NO_BUCKET; }
-} }
+        while (rowCount < coveredRowCount) {
+            bucket = findBucketAfter(bucket, rowCount);
+            insertNextRow(bucket);
+            if (2 * keyCount > buckets.length) {
+                growBuckets();
+                bucket = NO_BUCKET;
+            }
+        }
+    }
 
     private void insertNextRow(int bucket) {
         int previous = buckets[bucket] - 1;
@@ -144,22 +150,27 @@ if (2 * keyCount > buckets.length) { growBuckets(); bucket = NO_BUCKET; }
             links = registry.ensureLength(links, 2 * rowCount);
             links[2 * rowIndex] = previous + 1;
             links[2 * rowIndex + 1] = countMatches(previous);
-        } else { keyCount++; }
+        } else {
+            keyCount++;
+        }
     }
 
     private void growBuckets() {
         int length = buckets.length * (buckets.length < MAX_QUADRUPLED_BUCKETS ? 4 : 2);
-registry.addRetainedBytes((long) (length - buckets.length) * Integer.BYTES);
-buckets = new int[length];
-for (int rowIndex = 0, bucket = NO_BUCKET; rowIndex < rowCount; rowIndex++) {
-bucket = findBucketAfter(bucket, rowIndex);
-buckets[bucket] = rowIndex + 1;
-} }
+        registry.addRetainedBytes((long) (length - buckets.length) * Integer.BYTES);
+        buckets = new int[length];
+        for (int rowIndex = 0, bucket = NO_BUCKET; rowIndex < rowCount; rowIndex++) {
+            bucket = findBucketAfter(bucket, rowIndex);
+            buckets[bucket] = rowIndex + 1;
+        }
+    }
 
-/** Returns the bucket of a row, given that of the row before it or {@code NO_BUCKET}. Equal keys are often adjacent. */
-private int findBucketAfter(int previousBucket, int rowIndex) {
-return previousBucket != NO_BUCKET && haveSameKey(rowIndex - 1, rowIndex) ? previousBucket : findBucketOfStoredRow(rowIndex);
-}
+    /** Returns the bucket of a row, given that of the row before it or {@code NO_BUCKET}. Equal keys are often adjacent. */
+    private int findBucketAfter(int previousBucket, int rowIndex) {
+        return previousBucket != NO_BUCKET && haveSameKey(rowIndex - 1, rowIndex)
+                ? previousBucket
+                : findBucketOfStoredRow(rowIndex);
+    }
 
     private int findBucket(int[] row) {
         long hash = HASH_SEED;
