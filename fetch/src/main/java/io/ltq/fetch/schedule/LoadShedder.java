@@ -41,11 +41,11 @@ final class LoadShedder {
 
     /** Skips the waiters that would time out like the pod's last requests. */
     void skipIfUnavailable(Pod pod) {
-        long silenceNanos = pod.silence == null ? 0 : pod.silence.getSilenceNanos(clock);
-        if (silenceNanos > 0) {
+        PodSilence silence = pod.silence;
+        if (silence != null && silence.getSilenceNanos(clock) > 0) {
             for (PodRequest request : pod.listQueuedRequests()) {
                 request.removeWaiters(
-                        waiter -> waiter.getTimeoutNanos() <= silenceNanos,
+                        silence::appliesTo,
                         waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));
             }
         }

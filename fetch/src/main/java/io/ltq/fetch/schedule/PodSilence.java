@@ -7,6 +7,9 @@ final class PodSilence {
     /** The number of requests that were sent after the last response and timed out or were refused. */
     int failureCount;
 
+    /** The latest time, on the monotonic clock, at which the pod is known to have been failing. */
+    long failingAtNanos;
+
     /** For how long a request went unanswered. */
     private long silenceNanos;
 
@@ -14,6 +17,10 @@ final class PodSilence {
 
     /** The same bound on the monotonic clock, which ends the evidence early if this process stalls. */
     private long monotonicExpiryNanos;
+
+    PodSilence(long failingAtNanos) {
+        this.failingAtNanos = failingAtNanos;
+    }
 
     /** Records a silence of {@code observedNanos} that ended at {@code monotonicNanos}, as valid for {@code validNanos}. */
     void recordSilence(long observedNanos, long monotonicNanos, long validNanos, RunningClock clock) {
@@ -25,6 +32,15 @@ final class PodSilence {
     /** Returns the longest fetch timeout that a new request is expected to exceed; 0 if the evidence has expired. */
     long getSilenceNanos(RunningClock clock) {
         return getRemainingNanos(clock) > 0 ? silenceNanos : 0;
+    }
+
+    /**
+     * Returns whether {@code waiter} is expected to fail too. The pod may have recovered, and a whole query can depend on an
+     * urgent request, so that needs a failure that followed the query's acceptance. See journal/unavailable-pods.md.
+     */
+    boolean appliesTo(Waiter waiter) {
+        return waiter.getTimeoutNanos() <= silenceNanos
+                && (!waiter.isUrgent() || failingAtNanos - waiter.requester.context.acceptedAtNanos() >= 0);
     }
 
     /** Returns for how much longer the evidence is valid. */

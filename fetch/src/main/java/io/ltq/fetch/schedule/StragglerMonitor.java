@@ -116,7 +116,7 @@ final class StragglerMonitor {
 
     /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
     void recordUnreachable(Pod pod) {
-        recordFailure(pod, Long.MAX_VALUE, clock.getMonotonicNanos());
+        recordFailure(pod, clock.getMonotonicNanos(), Long.MAX_VALUE, clock.getMonotonicNanos());
     }
 
     /** An unread request keeps its permit indefinitely, so queued waiters must be skipped instead of timing out in turn. */
@@ -125,7 +125,7 @@ final class StragglerMonitor {
         if (exchange.startNanos < pod.lastResponseNanos) {
             return;
         }
-        PodSilence silence = getOrCreateSilence(pod);
+        PodSilence silence = markFailing(pod, clock.getMonotonicNanos());
         silence.recordSilence(
                 Math.max(silence.getSilenceNanos(clock), silenceNanos),
                 clock.getMonotonicNanos(),
@@ -160,7 +160,7 @@ final class StragglerMonitor {
         long expiredNanos = request.getMinTimeoutNanos();
         counters.addCount(FetchCounter.TIMEOUTS, 1);
         if (!exchange.answered && exchange.startNanos >= request.pod.lastResponseNanos) {
-            recordFailure(request.pod, expiredNanos, request.sentAtNanos + expiredNanos);
+            recordFailure(request.pod, request.sentAtNanos, expiredNanos, request.sentAtNanos + expiredNanos);
         }
         request.removeWaiters(
                 waiter -> waiter.getTimeoutNanos() == expiredNanos || handle.hasTimedOut(waiter.getTimeoutNanos()),
@@ -176,16 +176,18 @@ final class StragglerMonitor {
         return hedgeDelayNanos > 0 && !exchange.hedged && !exchange.answered && exchange.request.hasWaiters();
     }
 
-    private void recordFailure(Pod pod, long silenceNanos, long monotonicNanos) {
-        PodSilence silence = getOrCreateSilence(pod);
+    private void recordFailure(Pod pod, long failingAtNanos, long silenceNanos, long monotonicNanos) {
+        PodSilence silence = markFailing(pod, failingAtNanos);
         if (++silence.failureCount >= UNAVAILABLE_FAILURE_COUNT) {
             silence.recordSilence(silenceNanos, monotonicNanos, UNAVAILABLE_NANOS, clock);
         }
     }
 
-    private static PodSilence getOrCreateSilence(Pod pod) {
+    private static PodSilence markFailing(Pod pod, long failingAtNanos) {
         if (pod.silence == null) {
-            pod.silence = new PodSilence();
+            pod.silence = new PodSilence(failingAtNanos);
+        } else if (failingAtNanos - pod.silence.failingAtNanos > 0) {
+            pod.silence.failingAtNanos = failingAtNanos;
         }
         return pod.silence;
     }

@@ -1,5 +1,7 @@
 package io.ltq.fetch.schedule;
 
+import io.ltq.engine.spi.FetchPriority;
+
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -232,6 +234,31 @@ class PodLimitTest {
         assertThat(demands.subList(10, 40)).extracting(Demand::getReason).containsOnly(Reason.POD_UNAVAILABLE);
         pods.runFor(1500);
         assertThat(pods.fetchDocument("alice", "/pod/0").isRead()).isTrue();
+    }
+
+    @Test
+    void readsUrgentDocumentOfPodThatRecoveredBeforeTheQueryWasAccepted() {
+        pods.priority = FetchPriority.URGENT;
+        pods.responder = arrival -> Reply.of(200, arrival.timeMs() < 1000 ? SimulatedPods.NEVER : 50);
+        pods.requestDocuments("alice", "/pod/", 10);
+        pods.runFor(2000);
+
+        assertThat(pods.fetchDocument("bob", "/pod/profile").isRead()).isTrue();
+    }
+
+    @Test
+    void skipsUrgentDocumentOnceARequestThatFollowedItsQueryHasFailed() {
+        pods.priority = FetchPriority.URGENT;
+        pods.responder = arrival -> Reply.of(200, SimulatedPods.NEVER);
+        pods.requestDocuments("alice", "/pod/", 9);
+        pods.runFor(500);
+        List<Demand> demands = pods.requestDocuments("bob", "/pod/other", 5);
+        pods.runFor(2900);
+        assertThat(demands).allMatch(demand -> demand.result == null);
+        pods.runFor(120);
+
+        assertThat(demands.get(0).getReason()).isEqualTo(Reason.TIMEOUT);
+        assertThat(demands.subList(1, 5)).extracting(Demand::getReason).containsOnly(Reason.POD_UNAVAILABLE);
     }
 
     @Test
