@@ -102,6 +102,8 @@ final class RetryingTransport {
                 failure = readProblem(response);
                 if (failure.getCode() == ErrorCode.BUSY) {
                     delayMillis = computeBusyDelayMillis(response);
+                } else if (failure.getCode() == ErrorCode.UNAVAILABLE && call.kind() == CallKind.SUBMISSION) {
+                    selector.recordUnready(server);
                 }
             } catch (IOException exception) {
                 selector.recordFailure(server);

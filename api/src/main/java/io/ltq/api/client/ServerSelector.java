@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ServerSelector {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int SERVERS_PER_UNREADY_SERVER = 5;
 
     private final List<URI> servers;
     private final Map<URI, Long> nextProbeNanos = new HashMap<>();
@@ -41,6 +42,13 @@ final class ServerSelector {
 
     synchronized void recordFailure(URI server) {
         nextProbeNanos.put(server, System.nanoTime() + PROBE_INTERVAL_NANOS);
+    }
+
+    /** Records that {@code server} cannot start queries. If many cannot, the cause is shared and they recover together. */
+    synchronized void recordUnready(URI server) {
+        if (nextProbeNanos.size() < servers.size() / SERVERS_PER_UNREADY_SERVER) {
+            recordFailure(server);
+        }
     }
 
     synchronized void recordResponse(URI server) {

@@ -30,6 +30,11 @@ public interface Membership extends SendAuthority {
     /** Returns whether this node is a member and holds an unexpired lease. */
     boolean hasLease();
 
+    /** Returns whether this node hands over its pods because its network is much slower than the other members'. */
+    default boolean hasSlowNetwork() {
+        return false;
+    }
+
     /**
      * Reports that there is no connection to {@code member}, which speeds up its removal if it has crashed. If reports
      * keep coming although both nodes renew their leases, one of the two is removed.

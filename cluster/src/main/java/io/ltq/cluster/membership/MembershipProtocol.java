@@ -1,5 +1,7 @@
 package io.ltq.cluster.membership;
 
+import java.util.List;
+
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ViewPlanner.Proposal;
 import io.ltq.cluster.membership.balance.ShardDemand;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * view and proposes changes to it. Every step is derived from the current view, so a failed or lost operation needs no
  * handling: the next tick plans it again.
  *
- * <p>Confined to the membership thread, except for {@link #getAuthority}, {@link #getDemand} and {@link #getStatistics}.
+ * <p>Confined to the membership thread, except for {@link #hasSlowNetwork} and the getters.
  */
 final class MembershipProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipProtocol.class);
@@ -46,6 +48,7 @@ final class MembershipProtocol {
     private final LeaseAuthority authority;
     private final PartitionResolver partitions;
     private final RejoinBackoff rejoinBackoff;
+    private final SlowNetworkDetector slowNetwork;
     private final ShardPlanner shardPlanner = new ShardPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -66,6 +69,7 @@ final class MembershipProtocol {
         this.leaseNanos = joinPlanner.config().lease().toNanos();
         this.partitions = new PartitionResolver(leaseNanos);
         this.rejoinBackoff = new RejoinBackoff(time.getNanos());
+        this.slowNetwork = new SlowNetworkDetector(time.getNanos());
         this.store = store;
         this.time = time;
         this.viewListener = viewListener;
@@ -82,6 +86,11 @@ final class MembershipProtocol {
 
     ShardDemand getDemand() {
         return shardPlanner.getDemand();
+    }
+
+    /** A node that is slow from its start joins first, so that its start completes. */
+    boolean hasSlowNetwork() {
+        return slowNetwork.isSelfSlow() && joined.isDone();
     }
 
     MembershipStatistics getStatistics() {
@@ -146,10 +155,11 @@ final class MembershipProtocol {
                 view.layout().version(),
                 acknowledgedLayoutVersion,
                 partitions.getUnreachableIds(view, startNanos),
-                lateRenewals.isSelfLate());
+                lateRenewals.isSelfLate(), slowNetwork.getRoundTripMillis());
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
             lateRenewals.recordRenewal(startNanos, time.getNanos());
+            slowNetwork.recordRenewal(time.getNanos() - startNanos);
             if (accepted) {
                 authority.extendLease(table, startNanos + leaseNanos, time.getNanos());
             } else if (view.equals(getView())) {
@@ -164,13 +174,14 @@ final class MembershipProtocol {
 
     private void readHeartbeats() {
         ClusterView view = getView();
-        handleSuccess(store.readHeartbeats(view, createPlanner().selectMonitoredIds()), heartbeats -> {
+        List<Integer> ids = slowNetwork.needsAllHeartbeats() ? view.listRegistrationIds() : createPlanner().selectMonitoredIds();
+        handleSuccess(store.readHeartbeats(view, ids), heartbeats -> {
             if (isCurrentCluster(view)) {
                 detector.recordHeartbeats(getView(), heartbeats, time.getNanos());
-                lateRenewals.recordHeartbeats(
-                        detector.getCurrentHeartbeats(),
-                        getView().listRegistrations().size(),
-                        time.getNanos());
+                Map<Integer, Heartbeat> current = detector.getCurrentHeartbeats();
+                int memberCount = getView().listRegistrations().size();
+                lateRenewals.recordHeartbeats(current, memberCount, time.getNanos());
+                slowNetwork.recordHeartbeats(current.values(), memberCount, time.getNanos());
                 Proposal removal = createPlanner().planRemoval();
                 submitProposal(removal != null ? removal : new Proposal(planOwnChanges()));
             }
@@ -227,7 +238,7 @@ final class MembershipProtocol {
         }
         ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance(shardPlanner));
         return switch (phase) {
-            case STARTING, RUNNING -> view;
+            case STARTING, RUNNING -> hasSlowNetwork() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
             case DRAINING -> view.withDrainingMember(self.id());
             case STOPPED -> view.withoutStoppedMember(self.id());
         };

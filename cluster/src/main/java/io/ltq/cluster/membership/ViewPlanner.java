@@ -1,5 +1,9 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.membership.view.MemberState;
+
+import java.util.Comparator;
+
 import io.ltq.cluster.membership.FailureDetector.Silence;
 import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClusterView;
@@ -125,8 +129,11 @@ record ViewPlanner(
                 List.of(registration.member().nodeId() + " " + reason));
     }
 
+    /** Prefers a member that has not drained, because only one that runs queries samples the demand for shards. */
     private boolean isOldestMember() {
-        Registration self = table.getSelf();
-        return self != null && self.equals(table.getView().listRegistrations().get(0));
+        return table.getView().listRegistrations().stream()
+                .min(Comparator.comparing((Registration member) -> member.state() == MemberState.DRAINED).thenComparingInt(Registration::id))
+                .filter(oldest -> oldest.equals(table.getSelf()))
+                .isPresent();
     }
 }

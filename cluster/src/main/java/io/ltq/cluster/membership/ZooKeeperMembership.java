@@ -127,6 +127,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
                 .count();
     }
 
+    @Override
+    public boolean hasSlowNetwork() {
+        return protocol.hasSlowNetwork();
+    }
+
     public VersionedPolicy getVersionedPolicy() {
         return policy;
     }

@@ -25,6 +25,11 @@ public final class Readiness {
         return draining;
     }
 
+    /** Returns whether this node is unready for a reason that a caller should not wait out. */
+    public boolean isOutOfService() {
+        return draining || membership.hasSlowNetwork();
+    }
+
     public boolean isReady() {
         return findUnreadyReason() == null;
     }
@@ -45,6 +50,9 @@ public final class Readiness {
         }
         if (!membership.hasLease()) {
             return "has no lease from the coordinators";
+        }
+        if (membership.hasSlowNetwork()) {
+            return "has a much slower network than the other nodes";
         }
         return logWritable.getAsBoolean() ? null : "cannot reach enough nodes to replicate a query log";
     }

@@ -64,7 +64,7 @@ public final class QuerySubmitter {
         Submission submission =
                 Submission.of(Objects.requireNonNullElseGet(identity.user(), call::getClientAddress), request);
         Supplier<Future<?>> localSubmission = () -> call.retryWhileUnavailable(
-                readiness.isDraining() ? Duration.ZERO : READINESS_TIMEOUT,
+                readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
                 () -> startQuery(call, identity, request, reservation, submission)
                         .compose(responder));
         Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);

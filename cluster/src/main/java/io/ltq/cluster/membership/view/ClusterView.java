@@ -125,9 +125,12 @@ public record ClusterView(
     }
 
     public ClusterView withDrainingMember(int id) {
-        return withEachRegistration(registration -> registration.id() == id
-                ? registration.withState(registration.state().getDrainingState())
-                : registration);
+        return withState(id, MemberState::getDrainingState);
+    }
+
+    /** Reverses {@link #withDrainingMember}. */
+    public ClusterView withServingMember(int id) {
+        return withState(id, MemberState::getServingState);
     }
 
     public ClusterView withCompletedHandovers() {
@@ -187,8 +190,8 @@ public record ClusterView(
                 : updated.withLayout(layout.withNextPodPatterns());
     }
 
-    private ClusterView withEachRegistration(UnaryOperator<Registration> update) {
-        return withRegistrations(listRegistrations().stream().map(update).toList());
+    private ClusterView withState(int id, UnaryOperator<MemberState> update) {
+        return withRegistrations(listRegistrations().stream().map(member -> member.id() == id ? member.withState(update.apply(member.state())) : member).toList());
     }
 
     private ClusterView withRegistrations(List<Registration> registrations) {

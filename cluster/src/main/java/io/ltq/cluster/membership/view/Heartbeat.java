@@ -9,13 +9,14 @@ import java.util.Set;
  * @param acknowledgedLayoutVersion the member has no request in progress that it checked under an earlier layout only
  * @param unreachableIds the registrations to which the member has no connection
  * @param late whether the member's last answered renewal took too long to keep a lease without interruption
+ * @param roundTripMillis the median duration of the member's recent renewals
  */
-public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds, boolean late) {
+public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds, boolean late, int roundTripMillis) {
     /** The heartbeat of a member that has never held a lease. */
-    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false);
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0);
 
     /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
     public Heartbeat withUnknownLayout() {
-        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late);
+        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late, roundTripMillis);
     }
 }

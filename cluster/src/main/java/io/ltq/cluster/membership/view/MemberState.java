@@ -18,6 +18,13 @@ public enum MemberState {
         };
     }
 
+    MemberState getServingState() {
+        return switch (this) {
+            case ACTIVE, LEAVING -> ACTIVE;
+            case JOINING, DRAINED -> JOINING;
+        };
+    }
+
     MemberState getStateAfterHandover() {
         return switch (this) {
             case JOINING, ACTIVE -> ACTIVE;

@@ -1,0 +1,88 @@
+package io.ltq.cluster.membership;
+
+import org.slf4j.LoggerFactory;
+
+import org.slf4j.Logger;
+
+import io.ltq.cluster.membership.view.Heartbeat;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether this node's network is so much slower than the other members' that it should own no pod and start no
+ * query, although it keeps its lease. The measure is the round trip of a lease renewal, which waits for no event loop and
+ * which every member publishes in its heartbeat. See journal/slow-nodes.md. Confined to the membership thread, except for
+ * {@link #isSelfSlow}.
+ */
+final class SlowNetworkDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNetworkDetector.class);
+
+    /** An owner adds its delay twice to each request. The node recovers at half of this. */
+    private static final int MAX_EXCESS_MILLIS = 80;
+
+    /** Five seconds of renewals at the default lease, whose median ignores a pause or an election. */
+    private static final int SAMPLE_COUNT = 25;
+
+    /** If more than one in this many members are slow, the cause is shared, and the others could not replace them. */
+    private static final int MEMBERS_PER_SLOW_MEMBER = 5;
+
+    /** The medians of members with a common delay change within this many reads of each other. */
+    private static final int CONFIRMING_READ_COUNT = 5;
+
+    private final int[] roundTripsMillis = new int[SAMPLE_COUNT];
+    private final RejoinBackoff recoveryBackoff;
+    private int nextSampleIndex;
+    private boolean suspected;
+    private int outlierReadCount;
+    private volatile boolean selfSlow;
+
+    SlowNetworkDetector(long nowNanos) {
+        recoveryBackoff = new RejoinBackoff(nowNanos);
+    }
+
+    void recordRenewal(long roundTripNanos) {
+        roundTripsMillis[nextSampleIndex] = (int) TimeUnit.NANOSECONDS.toMillis(roundTripNanos);
+        nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+    }
+
+    int getRoundTripMillis() {
+        return computeMedian(Arrays.stream(roundTripsMillis), SAMPLE_COUNT);
+    }
+
+    /** Records one read of {@code heartbeats}, in a view with {@code memberCount} members. */
+    void recordHeartbeats(Collection<Heartbeat> heartbeats, int memberCount, long nowNanos) {
+        int medianMillis = computeMedian(heartbeats.stream().mapToInt(Heartbeat::roundTripMillis), heartbeats.size());
+        suspected = getRoundTripMillis() - medianMillis > MAX_EXCESS_MILLIS / (selfSlow ? 2 : 1);
+        if (suspected && heartbeats.size() < memberCount) {
+            return;
+        }
+        long slowCount = heartbeats.stream()
+                .filter(heartbeat -> heartbeat.roundTripMillis() - medianMillis > MAX_EXCESS_MILLIS)
+                .count();
+        boolean isOutlier = suspected && Math.max(1, slowCount) <= memberCount / MEMBERS_PER_SLOW_MEMBER;
+        outlierReadCount = isOutlier ? Math.min(outlierReadCount + 1, CONFIRMING_READ_COUNT) : 0;
+        if (outlierReadCount == CONFIRMING_READ_COUNT && !selfSlow) {
+            recoveryBackoff.recordRemoval(nowNanos);
+            selfSlow = true;
+            LOG.warn("Handing over all pods: lease renewals take {} ms here and {} ms at the median member", getRoundTripMillis(), medianMillis);
+        } else if (selfSlow && !isOutlier && recoveryBackoff.allowsRejoin(nowNanos)) {
+            LOG.info("Taking the pods back: lease renewals take {} ms", getRoundTripMillis());
+            selfSlow = false;
+        }
+    }
+
+    boolean needsAllHeartbeats() {
+        return suspected || selfSlow;
+    }
+
+    boolean isSelfSlow() {
+        return selfSlow;
+    }
+
+    /** Returns the lower median of {@code count} values, or 0 if there is none. */
+    private static int computeMedian(IntStream values, int count) {
+        return values.sorted().skip(Math.max(0, count - 1) / 2).findFirst().orElse(0);
+    }
+}
