@@ -9,8 +9,9 @@ public final class ClusterOptions {
     @Option(
             names = "--lease-ms",
             paramLabel = "MS",
-            description = "How long this node may send to pods after a renewal. Its pods fail over 1 s after that."
-                    + " Raise it if coordinator writes often take more than half of it. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "How long this node may send to pods after a renewal. Its pods fail over 1 s after half of that."
+                            + " Raise it if coordinator writes often take more than half of it. Default: ${DEFAULT-VALUE}.")
     private long leaseMs = MembershipConfig.DEFAULT.lease().toMillis();
 
     @Option(

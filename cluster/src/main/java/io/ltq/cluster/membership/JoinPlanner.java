@@ -43,7 +43,12 @@ record JoinPlanner(Member self, FetchPolicy startupPolicy, MembershipConfig conf
     }
 
     private ClusterView addSelf(ClusterView view, MemberState state) {
-        return view.withMember(self, state, config.lease().toNanos(), config.getMaxInTransitCount());
+        return view.withMember(
+                self,
+                state,
+                config.lease().toNanos(),
+                config.getReducedLease().toNanos(),
+                config.getMaxInTransitCount());
     }
 
     private boolean hasOwnNodeId(Registration other) {

@@ -1,6 +1,7 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.membership.view.PermitTable;
+import io.ltq.cluster.membership.view.Registration;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,7 +32,12 @@ final class LeaseAuthority implements SendAuthority {
         if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {
             return 0;
         }
-        return Math.min(currentLease.table().getPermitCount(shard, nowNanos), table.getPermitCount(shard, nowNanos));
+        int permitCount =
+                Math.min(currentLease.table().getPermitCount(shard, nowNanos), table.getPermitCount(shard, nowNanos));
+        Registration self = currentLease.table().getSelf();
+        return self != null && currentLease.expiryNanos() - nowNanos <= self.reducedLeaseNanos()
+                ? Math.min(permitCount, self.maxInTransitCount())
+                : permitCount;
     }
 
     boolean hasLease(long nowNanos) {

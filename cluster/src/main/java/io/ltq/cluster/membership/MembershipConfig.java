@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * One node's timing settings; the nodes of a cluster may differ in them.
  *
- * @param lease how long a node may send after it began a renewal; its pods fail over 1 s after that
+ * @param lease how long a node may send after it began a renewal; its pods fail over 1 s after half of that
  * @param removalTimeout how long a member whose connections are still open may be silent before it is removed
  * @param standbyPermitCount the permits of each pod that this node never has in transit together with the others, so
  *     that its successor can use them without waiting for the arrival bound. See journal/pod-permits.md.
@@ -36,6 +36,11 @@ public record MembershipConfig(Duration lease, Duration removalTimeout, int stan
 
     int getMaxInTransitCount() {
         return SendAuthority.POD_PERMIT_COUNT - standbyPermitCount;
+    }
+
+    /** Returns the last part of a lease, which a node reaches only after a missed renewal. It then uses no standby permit. */
+    Duration getReducedLease() {
+        return lease.dividedBy(2);
     }
 
     Duration getRenewalInterval() {

@@ -1,7 +1,5 @@
 package io.ltq.cluster.membership;
 
-import java.util.List;
-
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ViewPlanner.Proposal;
 import io.ltq.cluster.membership.balance.ShardDemand;
@@ -13,6 +11,7 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -155,7 +154,8 @@ final class MembershipProtocol {
                 view.layout().version(),
                 acknowledgedLayoutVersion,
                 partitions.getUnreachableIds(view, startNanos),
-                lateRenewals.isSelfLate(), slowNetwork.getRoundTripMillis());
+                lateRenewals.isSelfLate(),
+                slowNetwork.getRoundTripMillis());
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
             lateRenewals.recordRenewal(startNanos, time.getNanos());
@@ -174,7 +174,9 @@ final class MembershipProtocol {
 
     private void readHeartbeats() {
         ClusterView view = getView();
-        List<Integer> ids = slowNetwork.needsAllHeartbeats() ? view.listRegistrationIds() : createPlanner().selectMonitoredIds();
+        List<Integer> ids = slowNetwork.needsAllHeartbeats()
+                ? view.listRegistrationIds()
+                : createPlanner().selectMonitoredIds();
         handleSuccess(store.readHeartbeats(view, ids), heartbeats -> {
             if (isCurrentCluster(view)) {
                 detector.recordHeartbeats(getView(), heartbeats, time.getNanos());
@@ -238,7 +240,8 @@ final class MembershipProtocol {
         }
         ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance(shardPlanner));
         return switch (phase) {
-            case STARTING, RUNNING -> hasSlowNetwork() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
+            case STARTING, RUNNING ->
+                hasSlowNetwork() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
             case DRAINING -> view.withDrainingMember(self.id());
             case STOPPED -> view.withoutStoppedMember(self.id());
         };

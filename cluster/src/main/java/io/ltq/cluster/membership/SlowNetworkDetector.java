@@ -1,14 +1,12 @@
 package io.ltq.cluster.membership;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
 import io.ltq.cluster.membership.view.Heartbeat;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node's network is so much slower than the other members' that it should own no pod and start no
@@ -66,7 +64,10 @@ final class SlowNetworkDetector {
         if (outlierReadCount == CONFIRMING_READ_COUNT && !selfSlow) {
             recoveryBackoff.recordRemoval(nowNanos);
             selfSlow = true;
-            LOG.warn("Handing over all pods: lease renewals take {} ms here and {} ms at the median member", getRoundTripMillis(), medianMillis);
+            LOG.warn(
+                    "Handing over all pods: lease renewals take {} ms here and {} ms at the median member",
+                    getRoundTripMillis(),
+                    medianMillis);
         } else if (selfSlow && !isOutlier && recoveryBackoff.allowsRejoin(nowNanos)) {
             LOG.info("Taking the pods back: lease renewals take {} ms", getRoundTripMillis());
             selfSlow = false;

@@ -1,15 +1,13 @@
 package io.ltq.cluster.membership;
 
-import io.ltq.cluster.membership.view.MemberState;
-
-import java.util.Comparator;
-
 import io.ltq.cluster.membership.FailureDetector.Silence;
 import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.MemberState;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +130,8 @@ record ViewPlanner(
     /** Prefers a member that has not drained, because only one that runs queries samples the demand for shards. */
     private boolean isOldestMember() {
         return table.getView().listRegistrations().stream()
-                .min(Comparator.comparing((Registration member) -> member.state() == MemberState.DRAINED).thenComparingInt(Registration::id))
+                .min(Comparator.comparing((Registration member) -> member.state() == MemberState.DRAINED)
+                        .thenComparingInt(Registration::id))
                 .filter(oldest -> oldest.equals(table.getSelf()))
                 .isPresent();
     }

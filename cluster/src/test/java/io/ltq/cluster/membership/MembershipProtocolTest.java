@@ -35,10 +35,10 @@ class MembershipProtocolTest {
     void killedOwnersPermitsReturnInTwoStages() {
         cluster.getNode(2).kill();
 
-        assertThat(measureFailover(cluster)).isBetween(ofMillis(1600), ofMillis(2050));
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1200), ofMillis(1650));
         assertThat(cluster.getMinPermitCount()).isEqualTo(3);
         assertThat(simulation.runUntil(() -> cluster.getMinPermitCount() == 9))
-                .isEqualTo(SimulatedSender.ARRIVAL_BOUND);
+                .isEqualTo(SimulatedSender.ARRIVAL_BOUND.plus(MembershipConfig.DEFAULT.getReducedLease()));
         assertThat(cluster.listMemberIndexes()).containsExactly(0, 1, 3, 4);
     }
 
@@ -46,7 +46,7 @@ class MembershipProtocolTest {
     void permitIsHeldBackUntilPausedOwnerRejoins() {
         cluster.getNode(2).pauseProcess(ofSeconds(10));
 
-        assertThat(measureFailover(cluster)).isBetween(ofMillis(1600), ofMillis(2150));
+        assertThat(measureFailover(cluster)).isBetween(ofMillis(1300), ofMillis(1850));
         simulation.runFor(ofSeconds(7));
         assertThat(cluster.getMinPermitCount()).isEqualTo(9);
 

@@ -64,7 +64,10 @@ class SlowNetworkTest {
     }
 
     private static MemberState getState(SimulatedCluster cluster, SimulatedNode node) {
-        return cluster.getCoordinator().getView().findRegistration(node.getMember()).state();
+        return cluster.getCoordinator()
+                .getView()
+                .findRegistration(node.getMember())
+                .state();
     }
 
     private static int getLayoutVersion(SimulatedCluster cluster) {

@@ -45,8 +45,7 @@ final class LoadShedder {
         if (silence != null && silence.getSilenceNanos(clock) > 0) {
             for (PodRequest request : pod.listQueuedRequests()) {
                 request.removeWaiters(
-                        silence::appliesTo,
-                        waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));
+                        silence::appliesTo, waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));
             }
         }
     }

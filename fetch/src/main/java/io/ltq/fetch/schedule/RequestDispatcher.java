@@ -134,7 +134,8 @@ final class RequestDispatcher {
         if (queue.isEmpty()) {
             pod.queue = null;
         } else {
-            wheel.schedulePod(pod, queue.faultDelayed ? Math.min(dueNanos, nowNanos + AUTHORITY_POLL_NANOS) : dueNanos);
+            boolean awaitsAuthority = queue.faultDelayed || permitCount < SendAuthority.POD_PERMIT_COUNT;
+            wheel.schedulePod(pod, awaitsAuthority ? Math.min(dueNanos, nowNanos + AUTHORITY_POLL_NANOS) : dueNanos);
         }
     }
 

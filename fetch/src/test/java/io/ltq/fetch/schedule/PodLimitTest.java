@@ -1,13 +1,12 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.engine.spi.FetchPriority;
-
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;

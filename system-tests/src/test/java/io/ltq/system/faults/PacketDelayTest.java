@@ -2,6 +2,7 @@ package io.ltq.system.faults;
 
 import io.ltq.bench.record.QueryRecord;
 import io.ltq.system.fixture.ClusterProcess;
+import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.harness.DelayRelay;
 import io.ltq.system.harness.FaultRun;
@@ -54,6 +55,29 @@ class PacketDelayTest {
     @Test
     void blamesNoPodForDelaysOverHttp1(@TempDir Path directory) throws Exception {
         verifyTimeouts(directory, Option.DELAY_RELAYS, Option.HTTP1_PODS);
+    }
+
+    @Test
+    void nodeWithSlowNetworkIsOutOfServiceUntilTheDelayEnds(@TempDir Path directory) throws Exception {
+        try (VirtualNetwork network = new VirtualNetwork(directory, 5, FaultRun.WORLD, Option.DELAY_RELAYS)) {
+            Deployment deployment = network.getDeployment();
+            ClusterProcess node = deployment.cluster().getNodes().get(0);
+            FaultRun.verifyScenario(deployment, run -> {
+                network.getRelay(node).setDelay(Duration.ofMillis(200));
+                Conditions.waitUntil(
+                        "the delayed node is unready and owns no shard",
+                        () -> node.fetchText("/readyz", null).isEmpty() && !ownsShards(node));
+                run.waitForProgress();
+                network.getRelay(node).setDelay(Duration.ZERO);
+                Conditions.waitUntil(
+                        "the node is ready and owns shards",
+                        () -> node.fetchText("/readyz", null).isPresent() && ownsShards(node));
+            });
+        }
+    }
+
+    private static boolean ownsShards(ClusterProcess node) throws InterruptedException {
+        return node.fetchText("/metrics", null).orElseThrow().lines().noneMatch("ltq_owned_shards 0.0"::equals);
     }
 
     /** The delay takes about half of the slow documents beyond the fetch timeout. */

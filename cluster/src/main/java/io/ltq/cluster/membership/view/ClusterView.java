@@ -71,8 +71,10 @@ public record ClusterView(
      * Adds {@code member}, which must have bound its peer port and have no request in progress. That proves that every
      * earlier registration at its address has stopped.
      */
-    public ClusterView withMember(Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
-        Registration added = new Registration(layout.version() + 1, member, state, leaseNanos, maxInTransitCount);
+    public ClusterView withMember(
+            Member member, MemberState state, long leaseNanos, long reducedLeaseNanos, int maxInTransitCount) {
+        Registration added =
+                new Registration(layout.version() + 1, member, state, leaseNanos, reducedLeaseNanos, maxInTransitCount);
         Stream<Registration> others = listRegistrations().stream().filter(other -> !other.hasAddressOf(member));
         return withRegistrations(Stream.concat(others, Stream.of(added)).toList())
                 .withSenders((retired, registration, sender) ->
@@ -90,7 +92,7 @@ public record ClusterView(
     public ClusterView withoutStoppedMember(int id) {
         return withoutMember(id)
                 .withSenders((retired, registration, sender) ->
-                        registration.id() == id ? sender.withLeaseLimit(0).withStopped() : sender);
+                        registration.id() == id ? sender.withLeaseLimit(0, 0).withStopped() : sender);
     }
 
     /** Removes a member whose last renewal, {@code heartbeat}, began at least {@code silenceNanos} ago. */
@@ -102,7 +104,10 @@ public record ClusterView(
                         return sender;
                     }
                     boolean heldLease = retired.version() <= heartbeat.layoutVersion();
-                    return heldLease ? sender.withLeaseLimit(registration.leaseNanos() - silenceNanos) : null;
+                    return heldLease
+                            ? sender.withLeaseLimit(
+                                    registration.leaseNanos() - silenceNanos, registration.reducedLeaseNanos())
+                            : null;
                 });
     }
 
@@ -111,7 +116,7 @@ public record ClusterView(
         return withSenders((retired, registration, sender) -> {
             Heartbeat heartbeat = heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL);
             return heartbeat.acknowledgedLayoutVersion() > retired.version()
-                    ? sender.withLeaseLimit(0).withStopped()
+                    ? sender.withLeaseLimit(0, 0).withStopped()
                     : sender;
         });
     }
@@ -191,7 +196,9 @@ public record ClusterView(
     }
 
     private ClusterView withState(int id, UnaryOperator<MemberState> update) {
-        return withRegistrations(listRegistrations().stream().map(member -> member.id() == id ? member.withState(update.apply(member.state())) : member).toList());
+        return withRegistrations(listRegistrations().stream()
+                .map(member -> member.id() == id ? member.withState(update.apply(member.state())) : member)
+                .toList());
     }
 
     private ClusterView withRegistrations(List<Registration> registrations) {

@@ -11,7 +11,12 @@ import java.util.Set;
  * @param late whether the member's last answered renewal took too long to keep a lease without interruption
  * @param roundTripMillis the median duration of the member's recent renewals
  */
-public record Heartbeat(int layoutVersion, int acknowledgedLayoutVersion, Set<Integer> unreachableIds, boolean late, int roundTripMillis) {
+public record Heartbeat(
+        int layoutVersion,
+        int acknowledgedLayoutVersion,
+        Set<Integer> unreachableIds,
+        boolean late,
+        int roundTripMillis) {
     /** The heartbeat of a member that has never held a lease. */
     public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0);
 

@@ -7,9 +7,11 @@ import io.ltq.fetch.SendAuthority;
  * One uninterrupted period of membership. It carries the member's own settings, so that nodes need not agree on them.
  *
  * @param id unique in the cluster; a process that rejoins gets a new one
+ * @param reducedLeaseNanos the last part of each lease, in which the member uses at most {@code maxInTransitCount} permits
  * @param maxInTransitCount the member's {@link SendAuthority#getMaxInTransitCount}
  */
-public record Registration(int id, Member member, MemberState state, long leaseNanos, int maxInTransitCount) {
+public record Registration(
+        int id, Member member, MemberState state, long leaseNanos, long reducedLeaseNanos, int maxInTransitCount) {
     public Registration {
         // A view stored by version 0.1.0 lacks this value.
         maxInTransitCount = maxInTransitCount == 0 ? SendAuthority.POD_PERMIT_COUNT : maxInTransitCount;
@@ -21,6 +23,6 @@ public record Registration(int id, Member member, MemberState state, long leaseN
     }
 
     Registration withState(MemberState newState) {
-        return new Registration(id, member, newState, leaseNanos, maxInTransitCount);
+        return new Registration(id, member, newState, leaseNanos, reducedLeaseNanos, maxInTransitCount);
     }
 }

@@ -21,7 +21,7 @@ final class ReleaseTimes {
     /**
      * The release of one member's permits under one layout, in three stages.
      *
-     * @param arrivedNanos when the requests that had arrived by the end of its lease have stopped counting
+     * @param arrivedNanos when the requests that had arrived by its last use of all permits have stopped counting
      * @param inTransitNanos when the requests that were then in transit have stopped counting
      * @param holdbackNanos when the one request per pod that a pause may have delayed has stopped counting
      */
@@ -31,7 +31,7 @@ final class ReleaseTimes {
             long holdbackDurationNanos =
                     sender.stopped() ? REQUEST_LIFETIME_NANOS : PermitTable.MAX_HOLDBACK_DURATION.toNanos();
             return new Release(
-                    leaseEndNanos + WINDOW_NANOS,
+                    leaseEndNanos - sender.reducedLeaseNanos() + WINDOW_NANOS,
                     leaseEndNanos + REQUEST_LIFETIME_NANOS,
                     nowNanos + holdbackDurationNanos);
         }

@@ -14,22 +14,26 @@ public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
      *
      * @param remainingLeaseNanos the lease ends at most this long after a reader sees this value; negative if it had
      *     ended that long before
+     * @param reducedLeaseNanos for how long before that end the member has used none of its standby permits
      * @param stopped whether the member is known to have no request between its lease check and the socket write
      */
-    public record Sender(long remainingLeaseNanos, boolean stopped) {
+    public record Sender(long remainingLeaseNanos, long reducedLeaseNanos, boolean stopped) {
         Sender withStopped() {
-            return new Sender(remainingLeaseNanos, true);
+            return new Sender(remainingLeaseNanos, reducedLeaseNanos, true);
         }
 
-        Sender withLeaseLimit(long maxRemainingNanos) {
-            return new Sender(Math.min(remainingLeaseNanos, maxRemainingNanos), stopped);
+        Sender withLeaseLimit(long maxRemainingNanos, long reducedNanos) {
+            long remainingNanos = Math.min(remainingLeaseNanos, maxRemainingNanos);
+            long fullUseNanos = Math.min(remainingLeaseNanos - reducedLeaseNanos, maxRemainingNanos - reducedNanos);
+            return new Sender(remainingNanos, remainingNanos - fullUseNanos, stopped);
         }
     }
 
     static RetiredLayout of(Layout layout) {
         Map<Integer, Sender> senders = new TreeMap<>();
         for (Registration registration : layout.registrations()) {
-            senders.put(registration.id(), new Sender(registration.leaseNanos(), false));
+            senders.put(
+                    registration.id(), new Sender(registration.leaseNanos(), registration.reducedLeaseNanos(), false));
         }
         return new RetiredLayout(layout, senders);
     }
