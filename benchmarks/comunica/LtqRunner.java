@@ -14,10 +14,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Runs queries on the embedded engine, in the protocol that engine-process.js describes. Takes a JSON FetchPolicy. */
+/**
+ * Runs queries on the embedded engine, in the protocol that engine-process.js describes. Takes a JSON FetchPolicy and
+ * the request rate per pod.
+ */
 public final class LtqRunner {
     /** Longer than the timeout after which the caller kills this process. */
     private static final int TIMEOUT_MS = 3_600_000;
@@ -30,8 +34,10 @@ public final class LtqRunner {
 
     public static void main(String[] arguments) throws IOException {
         FetchPolicy policy = Json.MAPPER.readValue(arguments[0], FetchPolicy.class);
+        Map<String, Integer> requestRates = new HashMap<>();
+        policy.allowedOrigins().forEach(origin -> requestRates.put(origin, Integer.valueOf(arguments[1])));
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-        try (EmbeddedEngine engine = new EmbeddedEngine(policy, FetchConfig.DEFAULT, EngineConfig.DEFAULT)) {
+        try (EmbeddedEngine engine = new EmbeddedEngine(policy, FetchConfig.DEFAULT, EngineConfig.DEFAULT, requestRates)) {
             printJson(Map.of("type", "ready"));
             for (String line = input.readLine(); line != null; line = input.readLine()) {
                 runQuery(engine, Json.MAPPER.readValue(line, Query.class));

@@ -11,29 +11,44 @@ export function createJavaCommand(mainClass, ...args) {
   return [java, `@${HOME}/bin/jvm.options`, "-cp", classPath, mainClass, ...args];
 }
 
-export function createLtqCommand(origins, podPaths, http2Origins = []) {
-  const podPatterns = origins.flatMap((origin) => podPaths.map((path) => origin + path));
-  const policy = { podPatterns, allowedOrigins: origins, bearerOrigins: origins, uniformOrigins: origins, http2Origins };
-  return createJavaCommand("LtqRunner", JSON.stringify({ ...policy, allowedOriginsOnly: true }));
+// Each engine is a function from a process's first query to its command line. `pods` has the `origins` that the engine
+// may read, the `podPath` and the `requestRate` per pod.
+
+export function createEmbeddedEngine({ origins, podPath, requestRate }) {
+  const policy = {
+    podPatterns: origins.map((origin) => origin + podPath),
+    allowedOrigins: origins,
+    bearerOrigins: origins,
+    uniformOrigins: origins,
+    http2Origins: [],
+    allowedOriginsOnly: true,
+  };
+  return () => createJavaCommand("LtqRunner", JSON.stringify(policy), requestRate);
 }
 
-/** Limits a Java `command` to the C1 compiler, as bin/ltq does for `ltq query`. */
-export function limitToC1([java, ...args]) {
-  return [java, "-XX:TieredStopAtLevel=1", ...args];
+/** Runs one anonymous query per process. */
+export function createCommandEngine({ origins, podPath, requestRate }) {
+  const options = origins.flatMap((origin) => [
+    `--allow-origin=${origin}`,
+    `--pod-pattern=${origin}${podPath}`,
+    `--request-rate=${origin}=${requestRate}`,
+  ]);
+  options.push("--allowed-origins-only", "--format=ndjson", "--timeout-ms=3600000");
+  return ({ sparql, seed, rule }) => [LTQ, "query", sparql, `--seed=${seed}`, `--rule=${rule}`, ...options];
 }
 
 /** Without a `workload` to be tuned for, Comunica runs in its default configuration. */
-export function createComunicaCommand(origins, workload) {
+export function createComunicaEngine(pods, workload) {
   const script = join(import.meta.dirname, "comunica-runner.js");
-  return [process.execPath, "--max-old-space-size=6144", script, JSON.stringify({ origins, workload })];
+  return () => [process.execPath, "--max-old-space-size=6144", script, JSON.stringify({ ...pods, workload })];
 }
 
 /** Starts `command` on `cpus`, in taskset's list syntax. The process does not outlive this one. */
 export function spawnOnCpus(cpus, command) {
   const child = spawn("taskset", ["--cpu-list", cpus, ...command], {
     stdio: ["pipe", "pipe", "inherit"],
-    // Comunica omits stack traces in production.
-    env: { ...process.env, NODE_ENV: "production" },
+    // Comunica omits stack traces in production, and an installed ltq does not look for changed sources.
+    env: { ...process.env, NODE_ENV: "production", LTQ_SKIP_BUILD: "1" },
   });
   const killChild = () => child.kill("SIGKILL");
   process.on("exit", killChild);

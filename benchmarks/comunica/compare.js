@@ -2,8 +2,9 @@
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { basename } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { createComunicaCommand, createJavaCommand, createLtqCommand, limitToC1 } from "./commands.js";
+import { createCommandEngine, createComunicaEngine, createEmbeddedEngine, createJavaCommand } from "./commands.js";
 import { EngineProcess } from "./engine-process.js";
 import { startSimulator } from "./simulator.js";
 
@@ -11,6 +12,7 @@ const COLUMNS = [
   "run",
   "engine",
   "query",
+  "readySeconds",
   "firstRowSeconds",
   "endSeconds",
   "cpuSeconds",
@@ -21,14 +23,12 @@ const COLUMNS = [
   "status",
 ];
 
-/** The pattern with the most segments applies, so every document is a pod of its own and no request waits. */
-const POD_PATHS_WITHOUT_LIMIT = Array.from({ length: 7 }, (_, index) => `/${"*/".repeat(index + 1)}`);
-
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
   options: {
     runs: { type: "string", default: "3" },
     engines: { type: "string" },
+    "request-rate": { type: "string", default: "10" },
     "engine-cpus": { type: "string", default: "0-3" },
     "simulator-cpus": { type: "string", default: "4-5" },
     "base-port": { type: "string", default: "9000" },
@@ -42,19 +42,19 @@ function startPods(...args) {
   return startSimulator(options["simulator-cpus"], [`--base-port=${options["base-port"]}`, ...args]);
 }
 
+function describePods(simulator, podPath) {
+  return { origins: simulator.origins, podPath, requestRate: Number(options["request-rate"]) };
+}
+
 /** One process runs all homepages, so the first is cold and the last are warm. */
 async function prepareHomepages() {
   const simulator = await startPods("--variant=healthy");
   const [java, ...args] = createJavaCommand("HomepageQueries", simulator.worldFile, options.homepages);
+  const pods = describePods(simulator, "/*/");
   return {
     simulator,
     queriesByProcess: [JSON.parse(execFileSync(java, args, { encoding: "utf8" }))],
-    commandsByEngine: {
-      ltq: createLtqCommand(simulator.origins, ["/*/"]),
-      "ltq-c1": limitToC1(createLtqCommand(simulator.origins, ["/*/"])),
-      "ltq-http2": createLtqCommand(simulator.origins, ["/*/"], simulator.origins),
-      comunica: createComunicaCommand(simulator.origins, "homepage"),
-    },
+    enginesByName: { embedded: createEmbeddedEngine(pods), comunica: createComunicaEngine(pods, "homepage") },
   };
 }
 
@@ -73,28 +73,30 @@ async function prepareSolidBench(queryFiles) {
     const [, seed] = /<(http[^>]*\/pods\/[^>]*)>/.exec(sparql);
     return { name: basename(file, ".rq"), sparql, seed, rule: "solid" };
   };
+  const pods = describePods(simulator, podPath);
   return {
     simulator,
     queriesByProcess: queryFiles.map((file) => [readQuery(file)]),
-    commandsByEngine: {
-      ltq: createLtqCommand(simulator.origins, [podPath]),
-      "ltq-no-limit": createLtqCommand(simulator.origins, POD_PATHS_WITHOUT_LIMIT),
-      comunica: createComunicaCommand(simulator.origins, "solidbench"),
-      "comunica-default": createComunicaCommand(simulator.origins),
+    enginesByName: {
+      command: createCommandEngine(pods),
+      embedded: createEmbeddedEngine(pods),
+      comunica: createComunicaEngine(pods, "solidbench"),
+      "comunica-default": createComunicaEngine(pods),
     },
   };
 }
 
-async function* measureEngine(simulator, command, queries) {
-  const engine = new EngineProcess(options["engine-cpus"], command);
-  yield { query: "startup", ...(await engine.measureStartup()) };
-  await simulator.takeReport();
+async function* measureEngine(simulator, createCommand, queries) {
+  const engine = new EngineProcess(options["engine-cpus"], createCommand(queries[0]));
   for (const query of queries) {
     const measurement = await engine.measureQuery(query, Number(options["timeout-seconds"]));
     yield { query: query.name, ...measurement, ...(await simulator.takeReport()) };
     if (!measurement.hasEnded) break;
   }
   await engine.killProcess();
+  // The next process must not share a second of the pod limit, or a report, with this one.
+  await setTimeout(1000);
+  await simulator.takeReport();
 }
 
 function printMeasurement(measurement) {
@@ -110,12 +112,12 @@ function prepareWorkload([workload, ...queryFiles]) {
 }
 
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
-const { simulator, queriesByProcess, commandsByEngine } = await prepareWorkload(positionals);
+const { simulator, queriesByProcess, enginesByName } = await prepareWorkload(positionals);
 console.log(COLUMNS.join("\t"));
 for (let run = 1; run <= Number(options.runs); run++) {
   for (const queries of queriesByProcess) {
-    for (const engine of options.engines?.split(",") ?? Object.keys(commandsByEngine)) {
-      for await (const measurement of measureEngine(simulator, commandsByEngine[engine], queries)) {
+    for (const engine of options.engines?.split(",") ?? Object.keys(enginesByName)) {
+      for await (const measurement of measureEngine(simulator, enginesByName[engine], queries)) {
         printMeasurement({ run, engine, ...measurement });
       }
     }

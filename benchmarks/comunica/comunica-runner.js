@@ -4,17 +4,19 @@ import { createInterface } from "node:readline";
 import { ActorExtractLinksQuadPatternQuery } from "@comunica/actor-extract-links-quad-pattern-query";
 import { QueryEngineBase } from "@comunica/actor-init-query";
 import { translate } from "sparqlalgebrajs";
+import { PodLimiter } from "./pod-limiter.js";
 
 const MAX_REDIRECT_COUNT = 10;
 const settings = JSON.parse(process.argv[2]);
 const origins = new Set(settings.origins);
+const limiter = new PodLimiter(settings.podPath, settings.requestRate);
 
 async function fetchFromSimulator(url, init, token) {
   const headers = new Headers(init?.headers);
   if (token) headers.set("Authorization", `Bearer ${token}`);
   for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
     if (!origins.has(url.origin)) throw new Error(`${url.origin} is not an origin of the simulator`);
-    const response = await fetch(url, { ...init, headers, redirect: "manual" });
+    const response = await limiter.fetch(url, { ...init, headers, redirect: "manual" });
     if (!response.headers.has("Location")) return response;
     await response.arrayBuffer();
     url = new URL(response.headers.get("Location"), url);

@@ -1,5 +1,6 @@
 // Measures an engine from outside its process, so that both engines are measured alike. A runner prints
 // {"type":"ready"}, then reads a query per line and prints its `row` and `end` events as ltq's HTTP API would.
+// `ltq query` prints the same events for the query in its arguments.
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -37,14 +38,7 @@ export class EngineProcess {
     this.#lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
   }
 
-  /** Waits until the engine accepts queries, and returns the cost of its start. */
-  async measureStartup() {
-    const startMillis = performance.now();
-    if ((await this.#readEvent()).type !== "ready") throw new Error("the engine exited before it was ready");
-    return { endSeconds: (performance.now() - startMillis) / 1000, cpuSeconds: readCpuSeconds(this.#child.pid) };
-  }
-
-  /** The process can run a further query only if the result has `hasEnded`. */
+  /** The first query includes the start of the process. A further one can run only if the result has `hasEnded`. */
   async measureQuery(query, timeoutSeconds) {
     const startCpuSeconds = readCpuSeconds(this.#child.pid);
     const startMillis = performance.now();
@@ -52,10 +46,12 @@ export class EngineProcess {
     const timeout = setTimeout(timeoutSeconds * 1000, { type: "timeout" }, { ref: false });
     this.#child.stdin.write(`${JSON.stringify(query)}\n`);
     const rows = [];
+    let readySeconds;
     let firstRowSeconds;
     let event;
     do {
       event = await Promise.race([timeout, this.#readEvent()]);
+      if (event.type === "ready") readySeconds = getElapsedSeconds();
       if (event.type === "row") {
         firstRowSeconds ??= getElapsedSeconds();
         rows.push(event.bindings);
@@ -63,6 +59,7 @@ export class EngineProcess {
     } while (!["end", "error", "timeout", "crash"].includes(event.type));
     return {
       hasEnded: event.type === "end",
+      readySeconds,
       firstRowSeconds,
       endSeconds: getElapsedSeconds(),
       cpuSeconds: event.type === "crash" ? undefined : readCpuSeconds(this.#child.pid) - startCpuSeconds,
