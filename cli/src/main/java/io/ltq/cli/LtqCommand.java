@@ -1,5 +1,7 @@
 package io.ltq.cli;
 
+import io.ltq.embedded.Libraries;
+import java.util.concurrent.CompletableFuture;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
@@ -57,19 +59,31 @@ public final class LtqCommand {
     @Nullable
     Path configFile;
 
+    /** Initializing libraries dominates a short command, so it overlaps with parsing; see journal/first-query.md. */
     public static void main(String[] arguments) {
-        // Class loading dominates a short command; see journal/interface-timings.md.
-        ForkJoinPool.commonPool().execute(() -> Json.MAPPER.readerFor(Manifest.class));
         boolean callsServer = System.getenv("LTQ_SERVER") != null
                 || Arrays.stream(arguments).anyMatch(argument -> argument.startsWith("--server"));
-        if (callsServer) {
-            HttpClientOverhead.preloadTrustStore();
-        }
+        System.exit(callsServer ? runClientCommand(arguments) : runLocalCommand(arguments));
+    }
+
+    private static int runClientCommand(String[] arguments) {
+        ForkJoinPool.commonPool().execute(() -> Json.MAPPER.readerFor(Manifest.class));
+        HttpClientOverhead.preloadTrustStore();
         int exitCode = createCommandLine(System.getenv(), arguments).execute(arguments);
-        if (callsServer) {
-            HttpClientOverhead.stopSelectorThreads();
-        }
-        System.exit(exitCode);
+        HttpClientOverhead.stopSelectorThreads();
+        return exitCode;
+    }
+
+    private static int runLocalCommand(String[] arguments) {
+        CompletableFuture<Void> initialization = arguments.length > 0 && arguments[0].equals("query")
+                ? Libraries.initializeAsync()
+                : CompletableFuture.completedFuture(null);
+        return createCommandLine(System.getenv(), arguments)
+                .setExecutionStrategy(parseResult -> {
+                    initialization.join();
+                    return new CommandLine.RunLast().execute(parseResult);
+                })
+                .execute(arguments);
     }
 
     /** Returns the subcommand that the first argument names, or else all of them. */

@@ -68,6 +68,7 @@ public final class EmbeddedEngine implements AutoCloseable {
     public EmbeddedEngine(
             FetchPolicy policy, FetchConfig fetchConfig, EngineConfig engineConfig, Map<String, Integer> requestRates) {
         SendAuthority authority = new ExclusiveAuthority(requestRates);
+        Libraries.initializeAsync().join();
         eventLoops = Transports.createEventLoopGroup(Runtime.getRuntime().availableProcessors(), "ltq-loop");
         try {
             fetcher = new PodFetcher(fetchConfig, () -> policy, authority, eventLoops, TimeSource.SYSTEM);
