@@ -32,10 +32,15 @@ function serializeConfig(parts, adaptActor) {
   );
 }
 
-function tuneActor(actor) {
+function tuneActor(actor, maxIterators) {
   if (REMOVED_ACTORS.test(actor["@id"])) return undefined;
-  if (actor["@type"] === "ActorQuerySourceIdentifyHypermedia") return { ...actor, maxIterators: 256, cacheSize: 1e5 };
+  if (actor["@type"] === "ActorQuerySourceIdentifyHypermedia") return { ...actor, maxIterators, cacheSize: 1e5 };
   return actor;
+}
+
+/** The requests that wait for one pod's permits must not occupy all iterators. */
+function tuneSolidActor(actor) {
+  return tuneActor(actor, 4096);
 }
 
 /** Comunica's default rule would follow every liker's posts, and so reach the whole network. */
@@ -43,13 +48,13 @@ function tuneHomepageActor(actor) {
   if (actor["@id"].endsWith("#predicates-common")) {
     return { ...actor, predicateRegexes: ["^https://social.example/ns#(follows|post|like|comment)$"] };
   }
-  return /:extract-links\/actors#(?!quad-pattern-query)/.test(actor["@id"]) ? undefined : tuneActor(actor);
+  return /:extract-links\/actors#(?!quad-pattern-query)/.test(actor["@id"]) ? undefined : tuneActor(actor, 256);
 }
 
 const outputDirectory = join(import.meta.dirname, "target");
 mkdirSync(outputDirectory, { recursive: true });
 const parts = flattenConfig("ccqslt:config/config-solid-default.json");
-for (const [workload, adaptActor] of Object.entries({ solidbench: tuneActor, homepage: tuneHomepageActor })) {
+for (const [workload, adaptActor] of Object.entries({ solidbench: tuneSolidActor, homepage: tuneHomepageActor })) {
   const configFile = join(outputDirectory, `${workload}-config.json`);
   writeFileSync(configFile, serializeConfig(parts, adaptActor));
   const source = execFileSync(
