@@ -1,7 +1,5 @@
 package io.ltq.cli;
 
-import io.ltq.embedded.Libraries;
-import java.util.concurrent.CompletableFuture;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
@@ -12,6 +10,7 @@ import io.ltq.cli.output.Terminal;
 import io.ltq.cli.query.ManifestCommand;
 import io.ltq.cli.query.QueryCommand;
 import io.ltq.cluster.coordinator.CoordinatorCommand;
+import io.ltq.embedded.Libraries;
 import io.ltq.server.NodeCommand;
 import io.ltq.simulator.SimulateCommand;
 import java.net.URI;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;

@@ -1,5 +1,6 @@
 package io.ltq.cli;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
@@ -61,7 +63,7 @@ final class SettingsProvider implements IDefaultValueProvider {
         }
         try {
             List<String> values = settingsByFile
-                    .computeIfAbsent(file, SettingsProvider::readSettings)
+                    .computeIfAbsent(file, unused -> readSettings(file, command))
                     .get(option.longestName());
             if (values != null && values.size() > 1 && option.splitRegex().isEmpty()) {
                 throw new IllegalArgumentException(file + " sets " + option.longestName() + " more than once");
@@ -86,15 +88,16 @@ final class SettingsProvider implements IDefaultValueProvider {
     }
 
     /** Returns the non-empty values by option name. One file may serve several commands. */
-    private static Map<String, List<String>> readSettings(Path file) {
-        CommandSpec allCommands = LtqCommand.createCommandLine(Map.of()).getCommandSpec();
+    private static Map<String, List<String>> readSettings(Path file, CommandSpec command) {
+        Supplier<CommandSpec> allCommands =
+                Suppliers.memoize(() -> LtqCommand.createCommandLine(Map.of()).getCommandSpec());
         Map<String, List<String>> settings = new HashMap<>();
         // A plain Properties would keep only the last value of a repeated key.
         Properties collector = new Properties() {
             @Override
             public synchronized @Nullable Object put(Object key, Object value) {
                 String optionName = "--" + key.toString().toLowerCase(Locale.ROOT);
-                if (!hasOption(allCommands, optionName)) {
+                if (!hasOption(command, optionName) && !hasOption(allCommands.get(), optionName)) {
                     throw new IllegalArgumentException(file + " has the unknown key '" + key
                             + "'; a key is an option name without the leading dashes");
                 }

@@ -1,6 +1,5 @@
 package io.ltq.embedded;
 
-import org.jspecify.annotations.Nullable;
 import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.evaluation.QueryPlan;
@@ -10,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -33,9 +33,11 @@ public final class Libraries {
     }
 
     private static CompletableFuture<Void> startThreads() {
-        CompletableFuture<Void> jackson = CompletableFuture.runAsync(Libraries::initializeJackson, Libraries::startThread);
+        CompletableFuture<Void> jackson =
+                CompletableFuture.runAsync(Libraries::initializeJackson, Libraries::startThread);
         // SLF4J prints a warning if one thread logs while another initializes it.
-        CompletableFuture<Void> logging = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory, Libraries::startThread);
+        CompletableFuture<Void> logging =
+                CompletableFuture.runAsync(LoggerFactory::getILoggerFactory, Libraries::startThread);
         return CompletableFuture.allOf(
                 jackson,
                 logging.thenRunAsync(Libraries::initializeJena, Libraries::startThread),
