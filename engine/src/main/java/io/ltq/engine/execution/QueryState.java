@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ final class QueryState implements QueryHandle {
     private volatile int durableRowCount;
     private volatile ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
     private volatile boolean isComputeBound;
-    private volatile @Nullable DelayAccount delays;
+    private volatile Supplier<@Nullable QueryDelay> delaySource = () -> null;
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
@@ -93,7 +94,7 @@ final class QueryState implements QueryHandle {
     }
 
     void publishDelays(DelayAccount account) {
-        delays = account;
+        delaySource = account::summarizeDelay;
     }
 
     void markComputeBound() {
@@ -102,6 +103,9 @@ final class QueryState implements QueryHandle {
 
     /** Publishes the durable {@code newEnding} or, if that is null, abandonment. */
     void publishStop(@Nullable QueryEnding newEnding) {
+        // The account references its sources, and through them the whole traversal.
+        QueryDelay finalDelay = getDelay();
+        delaySource = () -> finalDelay;
         control = null;
         preview = null;
         snapshot = ExecutionSnapshot.ofCounts(
@@ -201,8 +205,7 @@ final class QueryState implements QueryHandle {
 
     @Override
     public @Nullable QueryDelay getDelay() {
-        DelayAccount account = delays;
-        return account == null ? null : account.summarizeDelay();
+        return delaySource.get();
     }
 
     @Override

@@ -7,15 +7,21 @@ import com.sun.management.ThreadMXBean;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
 import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.Simulation;
+import io.ltq.engine.spi.DelayAccount;
+import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.engine.traversal.LinkPriority;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,6 +126,30 @@ class ResourceLimitTest {
                 simulation.startQuery(Simulation.createRequest("SELECT * { <me> :n 1 " + bindings + " }"), log);
 
         assertFailure(query, ErrorCode.MEMORY_LIMIT_EXCEEDED, "one row has more than");
+    }
+
+    @Test
+    void endedQueryRetainsNoSourceOfItsDelay() {
+        List<WeakReference<Object>> sources = new ArrayList<>();
+        QueryEngine engine = simulation
+                .getEngine()
+                .withSessionDecorator(session -> new ForwardingFetchSession(session) {
+                    @Override
+                    public void recordDelays(DelayAccount account) {
+                        Object source = new Object();
+                        sources.add(new WeakReference<>(source));
+                        account.recordTotal(source, QueryDelay.Cause.THROTTLE, 1);
+                    }
+                });
+        PreparedQuery prepared = engine.prepareQuery(
+                Simulation.createRequest("SELECT * { <me> :n ?n }").build());
+
+        QueryHandle query = simulation.finishQuery(
+                simulation.awaitResult(engine.startQuery(prepared, "query-1", Caller.ANONYMOUS, log)));
+        System.gc();
+
+        assertThat(sources).isNotEmpty().allMatch(source -> source.refersTo(null));
+        assertThat(query.getDelay()).isNotNull();
     }
 
     @Test
