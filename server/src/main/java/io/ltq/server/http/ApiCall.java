@@ -191,6 +191,9 @@ public final class ApiCall {
 
     /** Buffers the body, which is empty until then. An endpoint calls this once it has authenticated the sender. */
     public Future<Void> receiveBody() {
+        if (isClosed()) {
+            return Future.failedFuture(new LtqException(ErrorCode.INVALID_REQUEST, "the client has disconnected"));
+        }
         Promise<Void> received = Promise.promise();
         getRequest()
                 .handler(chunk -> {
