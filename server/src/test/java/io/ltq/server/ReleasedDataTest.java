@@ -23,11 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /**
- * Starts a coordinator and a node on the data directories that version 0.1.0 left after SIGKILL. The archive also has
- * the events that a client had received of three queries: one that ended, one that was interrupted, and one that was
- * interrupted again after a takeover. The last two were waiting for one document.
+ * Starts a coordinator and a node on the data directories that release f72c94a left after SIGKILL. The archive, written
+ * by {@code record_data.py}, also has the policy that an operator had set, and the events that a client had received of
+ * three queries: one that ended, one that was interrupted, and one that was interrupted again after a takeover. The
+ * last two were waiting for one document.
  */
 class ReleasedDataTest {
+    private static final String OPERATOR_TOKEN = "operator-token-of-the-released-data-test";
+
     @TempDir
     private static Path directory;
 
@@ -37,7 +40,7 @@ class ReleasedDataTest {
 
     @BeforeAll
     static void startNode() throws Exception {
-        extractArchive("/released/0.1.0.zip");
+        extractArchive("/released/f72c94a.zip");
         coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
         NodeConfig config = CommandLine.populateCommand(
                         new NodeCommand(),
@@ -47,6 +50,8 @@ class ReleasedDataTest {
                         "--port=" + TestPorts.reserveRange(),
                         "--coordinators=" + coordinator.getConnectString(),
                         "--log-copies=1",
+                        "--operator-token-file=" + Files.writeString(directory.resolve("token"), OPERATOR_TOKEN),
+                        "--pod-pattern=https://pods.example/*/",
                         "--allowed-origins-only")
                 .createConfig();
         node = Node.start(config);
@@ -80,6 +85,20 @@ class ReleasedDataTest {
         assertThat(reply.getEvents("end").get(0).at("/counts/read").asInt()).isEqualTo(2);
         assertThat(reply.getEvents("end").get(0).at("/reasons/blocked_address").asInt())
                 .isPositive();
+    }
+
+    /** The node's options are those of the first policy, without {@code --shards-per-origin}. */
+    @Test
+    void keepsPolicyThatOperatorSet() throws IOException {
+        JsonNode expected = ApiClient.parseJson(Files.readString(directory.resolve("policy.json")));
+        expected.withObject("policy").remove("shardsPerOrigin");
+
+        JsonNode actual =
+                client.withToken(OPERATOR_TOKEN).get("/v1/cluster/policy").getJson();
+
+        assertThat(actual.get("version")).isEqualTo(expected.get("version"));
+        assertThat(actual.get("policy").properties())
+                .containsAll(expected.get("policy").properties());
     }
 
     private static Reply fetchResource(String queryName, String resource) throws IOException {

@@ -12,11 +12,6 @@ import io.ltq.fetch.SendAuthority;
  */
 public record Registration(
         int id, Member member, MemberState state, long leaseNanos, long reducedLeaseNanos, int maxInTransitCount) {
-    public Registration {
-        // A view stored by version 0.1.0 lacks this value.
-        maxInTransitCount = maxInTransitCount == 0 ? SendAuthority.POD_PERMIT_COUNT : maxInTransitCount;
-    }
-
     /** Returns whether {@code other} listens on this member's peer port, which two running processes cannot do. */
     public boolean hasAddressOf(Member other) {
         return member.host().equals(other.host()) && member.peerPort() == other.peerPort();
