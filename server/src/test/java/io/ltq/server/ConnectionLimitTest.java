@@ -70,7 +70,11 @@ class ConnectionLimitTest {
         OpenStream stream = node.client().startHeldQuery(null);
 
         for (int index = 0; index < 10 * MAX_CONNECTION_COUNT; index++) {
-            sendText(getPort(node), sentText);
+            Socket socket = sendText(getPort(node), sentText);
+            // A connection with a whole request waits for its client only from the response on.
+            if (sentText.endsWith("\r\n\r\n")) {
+                assertThat(socket.getInputStream().read()).isEqualTo('H');
+            }
         }
 
         await().until(() -> countOpenSockets() < MAX_CONNECTION_COUNT);

@@ -88,7 +88,16 @@ class LimitTest {
         String sparql =
                 "PREFIX p: <urn:" + "a".repeat(120_000) + "> ASK { VALUES ?v { " + "p:a ".repeat(30_000) + "} }";
 
-        List<QueryRecord> records = Threads.runConcurrently(20, index -> runQuery(sparql, getOrigin()));
+        // Admission precedes compilation, so some of the burst may first get busy.
+        LtqClient client = LtqClient.newBuilder(
+                        List.of(cluster.getNodes().get(0).getUrl()))
+                .setBusyTimeout(Conditions.TIMEOUT)
+                .build();
+
+        List<QueryRecord> records = Threads.runConcurrently(
+                20,
+                index -> Deployment.recordQuery(
+                        client, PodContent.ANONYMOUS, createRequest(sparql, getOrigin()), event -> {}));
 
         assertThat(records).extracting(record -> record.failure().code()).containsOnly(ErrorCode.REQUEST_TOO_LARGE);
     }
