@@ -35,6 +35,8 @@
     <ltq.testData></ltq.testData>
     <!-- CI sets this to "none", which adds the slow tests. -->
     <ltq.excludedTags>slow</ltq.excludedTags>
+    <!-- What tests print goes to target/surefire-reports. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
 
   <dependencyManagement>
