@@ -126,7 +126,7 @@ final class PreviewPublisher {
             publishedRows = rows;
             List<String> variables = state.getAccepted().variables();
             state.publishPreview(new QueryEvent.Preview(Arrays.stream(rows)
-                    .map(terms -> ResultRows.decodeBindings(variables, terms, 0, dictionary))
+                    .map(terms -> ResultRows.decodeBindings(variables, terms, 0, dictionary::decodeTerm))
                     .toList()));
         }
     }

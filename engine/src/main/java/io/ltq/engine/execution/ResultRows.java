@@ -6,15 +6,18 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** The rows of one query, with a dictionary of their own so that they outlive the query's. Thread-safe. */
 final class ResultRows {
     private static final int CELL_BYTES = 32;
-    private static final int MIN_SCANNED_TERM_BYTES = 1024;
+    private static final int MIN_LONG_TERM_BYTES = 1024;
     private static final int ESCAPED_CHARACTER_BYTES = 6;
 
     private final List<String> variables;
@@ -23,6 +26,7 @@ final class ResultRows {
     private final IntArrayList terms = new IntArrayList();
 
     private final IntArrayList ranks = new IntArrayList();
+    private final Map<Integer, WeakReference<RdfTerm>> decodedLongTerms = new HashMap<>();
 
     ResultRows(List<String> variables) {
         this.variables = variables;
@@ -45,8 +49,22 @@ final class ResultRows {
 
     synchronized QueryEvent.Row getRow(int offset) {
         Map<String, RdfTerm> bindings =
-                decodeBindings(variables, terms.elements(), offset * variables.size(), dictionary);
+                decodeBindings(variables, terms.elements(), offset * variables.size(), this::decodeTerm);
         return new QueryEvent.Row(offset, ranks.getInt(offset), bindings);
+    }
+
+    /** All cells and readers share one copy of a long term, for as long as any of them holds it. */
+    private RdfTerm decodeTerm(int term) {
+        if (dictionary.getLength(term) < MIN_LONG_TERM_BYTES) {
+            return dictionary.decodeTerm(term);
+        }
+        WeakReference<RdfTerm> reference = decodedLongTerms.get(term);
+        RdfTerm decoded = reference == null ? null : reference.get();
+        if (decoded == null) {
+            decoded = dictionary.decodeTerm(term);
+            decodedLongTerms.put(term, new WeakReference<>(decoded));
+        }
+        return decoded;
     }
 
     /**
@@ -96,7 +114,7 @@ final class ResultRows {
 
     private static long measureTerm(int term, TermDictionary dictionary) {
         int length = dictionary.getLength(term);
-        if (length < MIN_SCANNED_TERM_BYTES) {
+        if (length < MIN_LONG_TERM_BYTES) {
             return length;
         }
         byte[] bytes = dictionary.getArray(term);
@@ -110,11 +128,11 @@ final class ResultRows {
 
     /** Decodes the row whose term ids start at index {@code start} of {@code terms}. */
     static Map<String, RdfTerm> decodeBindings(
-            List<String> variables, int[] terms, int start, TermDictionary dictionary) {
+            List<String> variables, int[] terms, int start, IntFunction<RdfTerm> termDecoder) {
         Map<String, RdfTerm> bindings = new LinkedHashMap<>();
         for (int column = 0; column < variables.size(); column++) {
             if (terms[start + column] != NONE) {
-                bindings.put(variables.get(column), dictionary.decodeTerm(terms[start + column]));
+                bindings.put(variables.get(column), termDecoder.apply(terms[start + column]));
             }
         }
         return bindings;

@@ -154,6 +154,13 @@ public final class ApiCall {
         }
     }
 
+    /** Counts {@code byteCount} toward the {@link ResponseLimiter} until the response ends, which may close this call. */
+    public void chargeMemory(long byteCount) {
+        if (!isClosed()) {
+            addCloseListener(ResponseLimiter.chargeConnection(getRequest().connection(), byteCount));
+        }
+    }
+
     /** Returns whether the client is still waiting for the response to begin. */
     public boolean isUnanswered() {
         return !isClosed() && !getResponse().headWritten();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonArraySource<T> implements ResponsePump.Source {
     private static final String SUFFIX = "]}";
 
+    private final JsonAppender json = new JsonAppender();
     private final Iterator<T> elements;
     private final Predicate<T> filter;
     private byte @Nullable [] pendingEnvelope;
@@ -28,13 +29,16 @@ public final class JsonArraySource<T> implements ResponsePump.Source {
             chunk.appendBytes(pendingEnvelope, 0, pendingEnvelope.length - SUFFIX.length());
             pendingEnvelope = null;
         }
+        if (json.appendPendingPart(chunk)) {
+            return ResponsePump.Availability.MORE_AVAILABLE;
+        }
         if (!elements.hasNext()) {
             chunk.appendString(SUFFIX + "\n");
             return ResponsePump.Availability.ENDED;
         }
         T element = elements.next();
         if (filter.test(element)) {
-            chunk.appendString(separator).appendBytes(Json.encodeValue(element));
+            json.appendValue(chunk.appendString(separator), element, "");
             separator = ",\n";
         }
         return ResponsePump.Availability.MORE_AVAILABLE;

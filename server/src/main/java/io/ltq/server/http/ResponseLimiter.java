@@ -5,28 +5,33 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Bounds the response bytes that wait for clients to read them. A response pauses once its socket is full, but only
- * between events, and one row or preview may have megabytes, which every reader of the query gets a copy of.
+ * Bounds the memory that responses hold for their clients: unsent bytes, the ended queries that they keep from being
+ * evicted, and the buffers of their writers.
  *
  * <p>Each connection has a small allowance. Once the bytes beyond it exceed the limit of an event loop, the connection
- * that has been beyond it for longest closes, and its client may resume. One connection alone never does. Each event
- * loop has its own state, so that a close frees the memory before the next write.
+ * with the most closes, and its client may resume. One connection alone never does. Each event loop has its own state,
+ * so that a close frees the memory before the next write.
  */
 public final class ResponseLimiter {
     private static final int ALLOWANCE_BYTES = 4 * ResponsePump.CHUNK_BYTES;
 
     private static final class LoopState {
-        final Set<Connection> laggingConnections = new LinkedHashSet<>();
+        final Set<Connection> largeConnections = new LinkedHashSet<>();
         long excessBytes;
     }
 
     private final class Connection extends ChannelOutboundHandlerAdapter {
         private final Channel channel;
-        private long unsentBytes;
+        private long heldBytes;
+        private boolean isEvicted;
 
         Connection(Channel channel) {
             this.channel = channel;
@@ -35,29 +40,33 @@ public final class ResponseLimiter {
         @Override
         public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
             int byteCount = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
-            addUnsentBytes(byteCount);
-            context.write(message, promise.unvoid().addListener(written -> addUnsentBytes(-byteCount)));
-            if (unsentBytes > ALLOWANCE_BYTES) {
+            addHeldBytes(byteCount);
+            context.write(message, promise.unvoid().addListener(written -> addHeldBytes(-byteCount)));
+            enforceLimit();
+        }
+
+        private void enforceLimit() {
+            if (heldBytes > ALLOWANCE_BYTES) {
                 evictConnections();
             }
         }
 
-        private void addUnsentBytes(int byteCount) {
+        private void addHeldBytes(long byteCount) {
             long earlierExcess = getExcessBytes();
-            unsentBytes += byteCount;
+            heldBytes += byteCount;
             if (getExcessBytes() != earlierExcess) {
                 LoopState state = states.get();
                 state.excessBytes += getExcessBytes() - earlierExcess;
                 if (earlierExcess == 0) {
-                    state.laggingConnections.add(this);
+                    state.largeConnections.add(this);
                 } else if (getExcessBytes() == 0) {
-                    state.laggingConnections.remove(this);
+                    state.largeConnections.remove(this);
                 }
             }
         }
 
         private long getExcessBytes() {
-            return Math.max(0, unsentBytes - ALLOWANCE_BYTES);
+            return isEvicted ? 0 : Math.max(0, heldBytes - ALLOWANCE_BYTES);
         }
     }
 
@@ -77,14 +86,26 @@ public final class ResponseLimiter {
         channel.pipeline().addFirst(new Connection(channel));
     }
 
+    /** Adds {@code byteCount} to a tracked connection, on its event loop, and returns the action that undoes that. */
+    static Runnable chargeConnection(HttpConnection httpConnection, long byteCount) {
+        Connection connection =
+                ((ConnectionBase) httpConnection).channel().pipeline().get(Connection.class);
+        connection.addHeldBytes(byteCount);
+        connection.enforceLimit();
+        return () -> connection.addHeldBytes(-byteCount);
+    }
+
     private void evictConnections() {
         LoopState state = states.get();
-        while (state.excessBytes > maxBytesPerLoop && state.laggingConnections.size() > 1) {
-            Connection oldest = state.laggingConnections.iterator().next();
-            state.laggingConnections.remove(oldest);
+        while (state.excessBytes > maxBytesPerLoop && state.largeConnections.size() > 1) {
+            Connection largest =
+                    Collections.max(state.largeConnections, Comparator.comparingLong(Connection::getExcessBytes));
+            state.largeConnections.remove(largest);
+            state.excessBytes -= largest.getExcessBytes();
+            largest.isEvicted = true;
             evictionListener.run();
             // This skips the handlers that would wait for the client, and fails the pending writes at once.
-            oldest.channel.pipeline().firstContext().close();
+            largest.channel.pipeline().firstContext().close();
         }
     }
 }

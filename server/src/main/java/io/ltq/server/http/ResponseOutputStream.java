@@ -1,20 +1,27 @@
 package io.ltq.server.http;
 
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /** Lets a library write a response body on a worker thread, which blocks while the client is not reading. */
 public final class ResponseOutputStream extends OutputStream {
     private final HttpServerResponse response;
+    private final BooleanSupplier isThreadNeeded;
     private Buffer chunk = Buffer.buffer();
 
-    public ResponseOutputStream(HttpServerResponse response) {
+    /** While {@code isThreadNeeded} by another response, a write times out after one second. */
+    public ResponseOutputStream(HttpServerResponse response, BooleanSupplier isThreadNeeded) {
         this.response = response;
+        this.isThreadNeeded = isThreadNeeded;
     }
 
     @Override
@@ -42,16 +49,26 @@ public final class ResponseOutputStream extends OutputStream {
             response.setChunked(true);
         }
         try {
-            response.write(chunk)
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .get(ResponsePump.WRITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            awaitWrite(response.write(chunk).toCompletionStage().toCompletableFuture());
             chunk = Buffer.buffer();
         } catch (ExecutionException | TimeoutException exception) {
-            throw new IOException("the client stopped reading the response", exception);
+            throw new LtqException(ErrorCode.INVALID_REQUEST, "the client stopped reading the response", exception);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("interrupted while writing the response", exception);
+        }
+    }
+
+    private void awaitWrite(Future<Void> write) throws ExecutionException, InterruptedException, TimeoutException {
+        for (long seconds = 1; ; seconds++) {
+            try {
+                write.get(1, TimeUnit.SECONDS);
+                return;
+            } catch (TimeoutException timeout) {
+                if (seconds >= ResponsePump.WRITE_TIMEOUT.toSeconds() || isThreadNeeded.getAsBoolean()) {
+                    throw timeout;
+                }
+            }
         }
     }
 }

@@ -1,11 +1,11 @@
 package io.ltq.server.queries;
 
-import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.EventCursor;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ContentNegotiation;
+import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.ResponsePump;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -17,6 +17,7 @@ final class EventSource implements ResponsePump.Source {
     private static final String SERVER_SENT_EVENTS = "text/event-stream";
     private static final String JSON_LINES = "application/x-ndjson";
 
+    private final JsonAppender json = new JsonAppender();
     private final EventCursor cursor;
     private final boolean serverSentEvents;
 
@@ -43,6 +44,8 @@ final class EventSource implements ResponsePump.Source {
             vertx.cancelTimer(timerId);
             query.removeListener(listener);
         });
+        // Until it stops, the engine accounts for the query's memory.
+        call.adaptFuture(query.getStopFuture()).onSuccess(unused -> call.chargeMemory(query.getRetainedBytes()));
         // Without this header nginx buffers the response.
         call.getResponse().putHeader("X-Accel-Buffering", "no");
         return pump.sendBody(serverSentEvents ? SERVER_SENT_EVENTS : JSON_LINES);
@@ -50,6 +53,9 @@ final class EventSource implements ResponsePump.Source {
 
     @Override
     public ResponsePump.Availability appendNextPart(Buffer chunk) {
+        if (json.appendPendingPart(chunk)) {
+            return ResponsePump.Availability.MORE_AVAILABLE;
+        }
         QueryEvent event = cursor.pollEvent();
         if (event == null) {
             return cursor.isExhausted() ? ResponsePump.Availability.ENDED : ResponsePump.Availability.NONE_AVAILABLE;
@@ -62,6 +68,6 @@ final class EventSource implements ResponsePump.Source {
         if (serverSentEvents) {
             chunk.appendString(event instanceof QueryEvent.Row row ? "id: " + row.offset() + "\ndata: " : "data: ");
         }
-        chunk.appendBytes(Json.encodeValue(event)).appendString(serverSentEvents ? "\n\n" : "\n");
+        json.appendValue(chunk, event, serverSentEvents ? "\n\n" : "\n");
     }
 }

@@ -137,10 +137,10 @@ public final class QueryEndpoints {
     }
 
     private Future<?> serveJson(ApiCall call, Function<QueryHandle, ResponsePump.Source> view) {
-        return serveQuery(
-                call,
-                new QueryIntent.Read(),
-                local -> new ResponsePump(call, view.apply(local.query())).sendBody("application/json"));
+        return serveQuery(call, new QueryIntent.Read(), local -> {
+            call.chargeMemory(local.query().getRetainedBytes());
+            return new ResponsePump(call, view.apply(local.query())).sendBody("application/json");
+        });
     }
 
     private Future<?> serveQuery(

@@ -30,7 +30,18 @@ public final class ResultWriter {
     /** Graph writers buffer triples, and each decoded row has its own copy of a term that the query stores once. */
     private static final Interner<Node> NODES = Interners.newWeakInterner();
 
+    /** The stored form, the decoded form and a writer's escaped copies. */
+    private static final int COPIES_PER_TERM = 4;
+
+    private static final long BYTES_PER_BUFFERED_TRIPLE = 150;
+
     private ResultWriter() {}
+
+    /** Estimates the heap that a query of {@code queryBytes} and the writer of its rows hold together. */
+    static long estimateMemory(long queryBytes, int rowCount, Lang language) {
+        boolean buffersGraph = language.equals(Lang.JSONLD) || language.equals(Lang.RDFXML);
+        return COPIES_PER_TERM * queryBytes + (buffersGraph ? BYTES_PER_BUFFERED_TRIPLE * rowCount : 0);
+    }
 
     /**
      * Writes {@code rows} in {@code language}: a result set format for SELECT and ASK, else an RDF format. A partial

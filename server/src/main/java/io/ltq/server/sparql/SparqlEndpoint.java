@@ -21,6 +21,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.jena.sys.JenaSystem;
 
 /**
@@ -43,6 +44,8 @@ public final class SparqlEndpoint {
     private final Authenticator authenticator;
     private final QuerySubmitter submitter;
     private final WorkerExecutor writers;
+    /** The writers that have a thread or wait for one. */
+    private final AtomicInteger writerCount = new AtomicInteger();
 
     public SparqlEndpoint(Vertx vertx, Authenticator authenticator, QuerySubmitter submitter) {
         JenaSystem.init();
@@ -81,14 +84,14 @@ public final class SparqlEndpoint {
         call.addCloseListener(query::cancelQuery);
         ResultFormat format = ResultFormat.negotiateFormat(
                 call.getRequest(), query.getAccepted().form());
-        return call.adaptFuture(query.getStopFuture())
-                .compose(unused -> sendResults(call.getResponse(), query, format));
+        return call.adaptFuture(query.getStopFuture()).compose(unused -> sendResults(call, query, format));
     }
 
-    private Future<Void> sendResults(HttpServerResponse response, QueryHandle query, ResultFormat format) {
+    private Future<Void> sendResults(ApiCall call, QueryHandle query, ResultFormat format) {
         if (query.isAbandoned()) {
             throw new LtqException(ErrorCode.UNAVAILABLE, "the query was interrupted; send it again, to any node");
         }
+        HttpServerResponse response = call.getResponse();
         response.putHeader(QUERY_ID_HEADER, query.getAccepted().id());
         Completeness status = QueryViews.requireEnd(query).status();
         response.putHeader(STATUS_HEADER, status.getWireName())
@@ -97,19 +100,26 @@ public final class SparqlEndpoint {
                         "<" + QueryEndpoints.formatQueryPath(query)
                                 + "/manifest>; rel=\"describedby\"; type=\"application/json\"")
                 .putHeader(HttpHeaders.CONTENT_TYPE, format.getContentType());
-        ResponseOutputStream output = new ResponseOutputStream(response);
+        call.chargeMemory(
+                ResultWriter.estimateMemory(query.getRetainedBytes(), query.getRowCount(), format.getLanguage()));
+        ResponseOutputStream output = new ResponseOutputStream(response, () -> writerCount.get() > MAX_WRITER_THREADS);
+        writerCount.incrementAndGet();
         return writers.executeBlocking(
                         () -> {
                             ResultWriter.writeResults(
                                     query.getAccepted(),
                                     status,
                                     () -> QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
+                                            .takeWhile(row -> !response.closed())
                                             .map(format::escapeRow),
                                     format.getLanguage(),
                                     output);
                             return output.getLastChunk();
                         },
                         false)
-                .compose(response::end);
+                .andThen(result -> writerCount.decrementAndGet())
+                .compose(chunk -> response.closed()
+                        ? Future.succeededFuture()
+                        : response.end(chunk).otherwiseEmpty());
     }
 }
