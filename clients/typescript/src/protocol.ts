@@ -190,8 +190,16 @@ export interface NodeStatus {
   load?: NodeLoad;
 }
 
+/** A former member, which stopped or was removed at the RFC 3339 time `since`. */
+export interface DownNode {
+  id: string;
+  url: string;
+  since: string;
+}
+
 export interface ClusterStatus {
   nodes: NodeStatus[];
+  downNodes?: DownNode[];
   hottestPods: PodLoad[];
   ledgerCount: number;
   underReplicatedLedgerCount: number;

@@ -68,6 +68,9 @@ final class StatusCommand implements Callable<Integer> {
                         safety);
             }
         }
+        if (status.downNodes() != null) {
+            status.downNodes().forEach(node -> System.out.printf(NODE_FORMAT, node.id(), node.url(), "down", "-", "-", "-"));
+        }
         System.out.printf(
                 "%nQuery log: %d ledgers, %d under-replicated%n",
                 status.ledgerCount(), status.underReplicatedLedgerCount());

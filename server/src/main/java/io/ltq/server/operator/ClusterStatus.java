@@ -4,9 +4,9 @@ import io.ltq.fetch.PodLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code GET /v1/cluster}. */
+/** The body of {@code GET /v1/cluster}. A node of version 0.1.0 sends no {@code downNodes}. */
 public record ClusterStatus(
-        List<NodeStatus> nodes, List<PodLoad> hottestPods, long ledgerCount, long underReplicatedLedgerCount) {
+        List<NodeStatus> nodes, @Nullable List<DownNode> downNodes, List<PodLoad> hottestPods, long ledgerCount, long underReplicatedLedgerCount) {
     /**
      * One member.
      *
@@ -18,4 +18,7 @@ public record ClusterStatus(
             String url,
             boolean safeToStop,
             @Nullable NodeLoad load) {}
+
+    /** A former member, which stopped or was removed at the RFC 3339 time {@code since}. */
+    public record DownNode(String id, String url, String since) {}
 }

@@ -20,6 +20,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class OperatorEndpoints {
     private final BookKeeperLogStore logStore;
     private final Forwarder forwarder;
     private final Supplier<NodeLoad> localLoad;
+    private final DownNodes downNodes = new DownNodes();
 
     public OperatorEndpoints(
             Authenticator authenticator,
@@ -59,6 +61,12 @@ public final class OperatorEndpoints {
         this.logStore = logStore;
         this.forwarder = forwarder;
         this.localLoad = localLoad;
+        membership.addListener(this::recordMembers);
+        recordMembers();
+    }
+
+    private synchronized void recordMembers() {
+        downNodes.recordMembers(membership.getMembers(), Instant.now());
     }
 
     public void addRoutes(Router router) {
@@ -79,6 +87,7 @@ public final class OperatorEndpoints {
         List<Member> members = membership.getMembers().stream()
                 .sorted(Comparator.comparing(Member::nodeId))
                 .toList();
+        List<ClusterStatus.DownNode> formerMembers = downNodes.listNodes(Instant.now());
         Map<Member, NodeLoad> loads = new HashMap<>();
         List<Future<NodeLoad>> probes = members.stream()
                 .map(member -> forwarder
@@ -88,7 +97,7 @@ public final class OperatorEndpoints {
                 .toList();
         return Future.all(probes)
                 .compose(all -> call.adaptFuture(logStore.reportReplication(node -> isReady(node, loads))))
-                .compose(replication -> call.sendJson(createClusterStatus(members, loads, replication)));
+                .compose(replication -> call.sendJson(createClusterStatus(members, formerMembers, loads, replication)));
     }
 
     /** A node that is not ready may be draining, so its copies are about to go. */
@@ -100,7 +109,7 @@ public final class OperatorEndpoints {
     }
 
     private static ClusterStatus createClusterStatus(
-            List<Member> members, Map<Member, NodeLoad> loads, ReplicationReport replication) {
+            List<Member> members, List<ClusterStatus.DownNode> formerMembers, Map<Member, NodeLoad> loads, ReplicationReport replication) {
         List<ClusterStatus.NodeStatus> nodes = members.stream()
                 .map(member -> new ClusterStatus.NodeStatus(
                         member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), loads.get(member)))
@@ -111,7 +120,7 @@ public final class OperatorEndpoints {
                 .limit(HOTTEST_POD_COUNT)
                 .toList();
         return new ClusterStatus(
-                nodes, hottestPods, replication.ledgerCount(), replication.underReplicatedLedgerCount());
+                nodes, formerMembers, hottestPods, replication.ledgerCount(), replication.underReplicatedLedgerCount());
     }
 
     private Future<?> updatePolicy(ApiCall call) {
