@@ -1,8 +1,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { LtqClient, type RowPage } from "@ltq/client";
-import type { Page } from "playwright-core";
+import type { Locator, Page } from "playwright-core";
 import { assertAccessible, launchBrowser, openPage } from "./browser.js";
+import {
+  blockRequests,
+  downloadRows,
+  fillQuery,
+  submitQuery,
+  waitForAcceptance,
+  waitForLabel,
+} from "./console-page.js";
 import { startDemoCluster } from "./demo-cluster.js";
 import { PREFIX, TestPod } from "./test-pod.js";
 
@@ -10,6 +18,7 @@ const browser = await launchBrowser();
 const cluster = await startDemoCluster();
 const pod = new TestPod();
 await pod.startServer(cluster);
+const client = new LtqClient({ servers: cluster.nodes.map((node) => node.url), getToken: () => cluster.userToken });
 
 /** Returns the URL of a new document with `linkCount` links to absent documents. */
 function putHub(path: string, linkCount: number): string {
@@ -17,17 +26,8 @@ function putHub(path: string, linkCount: number): string {
   return pod.url + path;
 }
 
-async function submitQuery(page: Page, query: string, options: Record<string, string> = {}): Promise<void> {
-  await page.getByLabel("SPARQL query").fill(PREFIX + query);
-  if (!(await page.getByLabel("Seeds").isVisible())) await page.getByText("Options").click();
-  for (const [label, value] of Object.entries({ "Query timeout": "120000", "Fetch timeout": "120000", ...options })) {
-    await page.getByLabel(label).fill(value);
-  }
-  await page.getByLabel("SPARQL query").press("Control+Enter");
-}
-
-async function waitForLabel(page: Page, expectedLabel: string | RegExp): Promise<void> {
-  await page.locator("#label").getByText(expectedLabel).waitFor();
+function getButton(page: Page, name: string): Locator {
+  return page.getByRole("button", { name });
 }
 
 test("renders the demo's homepage in the server's order, and stores no token", async (context) => {
@@ -57,10 +57,15 @@ test("renders the demo's homepage in the server's order, and stores no token", a
   await assertAccessible(page, "table");
   await page.getByRole("tab", { name: "Results" }).press("End");
   await page.getByText(/Node: node-\d/).waitFor();
+  assert.match(await page.locator("#plan").innerText(), /follows \?author where\n.*\n +\?list sn:follows \?author/);
+  assert.doesNotMatch(await page.locator("#plan").innerText(), /state \d|social\.example/);
   await assertAccessible(page, "plan");
 
-  assert.deepEqual(await page.context().storageState({ indexedDB: true }), { cookies: [], origins: [] });
-  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  const storage = JSON.stringify([
+    await page.context().storageState({ indexedDB: true }),
+    await page.evaluate("({...sessionStorage})"),
+  ]);
+  for (const part of cluster.userToken.split(".")) assert.ok(!storage.includes(part), "expected no token in storage");
   await page.reload();
   assert.equal(await page.getByLabel("Access token").inputValue(), "");
 });
@@ -98,7 +103,7 @@ test("shows a preview, and explains a cancelled query through its manifest", asy
   const page = await openPage(context, browser, cluster.consoleUrl);
   await submitQuery(page, `SELECT (COUNT(*) AS ?count) { <${pod.url}/preview> :item ?item . ?item :name ?name }`);
   await page.getByRole("cell", { name: "1" }).waitFor();
-  await page.getByText("Preview: 1 row").waitFor();
+  await page.getByText("1 row, 1 provisional").waitFor();
   await page.getByRole("button", { name: "Cancel" }).click();
   await waitForLabel(page, "Partial");
   await page.getByRole("button", { name: "cancelled 1" }).click();
@@ -143,7 +148,7 @@ test("scrolls and filters a manifest of 200,000 entries", async (context) => {
   await list.locator('[aria-posinset="100005"]').click();
   await list.press("End");
   assert.equal(await list.getByRole("option", { selected: true }).getAttribute("aria-posinset"), "200001");
-  assert.equal(await list.getByRole("option").count(), 12);
+  assert.equal(await list.getByRole("option").count(), 10);
   await page.locator("#entry-details").scrollIntoViewIfNeeded();
   await assertAccessible(page, "manifest");
 
@@ -154,24 +159,39 @@ test("scrolls and filters a manifest of 200,000 entries", async (context) => {
   assert.deepEqual(await list.locator("code").allTextContents(), [`${pod.url}/items/123456.ttl`]);
 });
 
-test("reports an invalid query and an invalid token", async (context) => {
+test("puts the caret at a syntax error, and the focus in the field of a wrong or missing token", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
   await assertAccessible(page, "idle");
-  await submitQuery(page, "SELECT * { ?s }");
+  await submitQuery(page, `SELECT * {${"\n".repeat(60)}\t?s ?p "😀" ?extra }${"\n".repeat(60)}`);
   await page
     .getByRole("alert")
-    .getByText(/invalid_query.*line 2/i)
+    .getByText(/invalid_query.*line 62/i)
     .waitFor();
+  const editor = page.locator("#query:focus");
+  assert.equal(
+    await editor.evaluate((area: HTMLTextAreaElement) => area.value.slice(area.selectionStart).trim()),
+    "?extra }",
+  );
+  assert.equal(await page.locator("#line-numbers mark").textContent(), "62\n");
+  await page.waitForFunction(() => {
+    const [mark, gutter] = ["mark", "#line-numbers"].map((selector) =>
+      document.querySelector(selector)?.getBoundingClientRect(),
+    );
+    return mark && gutter && mark.top >= gutter.top && mark.top < gutter.bottom;
+  });
   await assertAccessible(page, "error");
   await page.getByLabel("Access token").fill("expired");
   await submitQuery(page, `ASK { <${pod.url}/live> ?p ?o }`);
-  await page.getByRole("alert").getByText("invalid_token").waitFor();
+  await page.getByRole("alert").getByText("Replace the value of “Access token”. invalid_token").waitFor();
+  await page.locator("#token:focus").fill("");
+  await getButton(page, "Retry").click();
+  await page.getByRole("alert").getByText("Paste your JWT into “Access token”").waitFor();
+  assert.equal(await page.locator("#token:focus").getAttribute("aria-invalid"), "true");
 });
 
 test("shows nodes and the hottest pod to operators only", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
   // A pod is listed for its demand in the previous second, so the demand must last.
-  const client = new LtqClient({ servers: cluster.nodes.map((node) => node.url), getToken: () => cluster.userToken });
   const request = { query: `${PREFIX}ASK { <${putHub("/hot", 20)}> :item/:name ?name }`, timeoutMs: 1000 };
   const queries: Promise<unknown>[] = [];
   const timer = setInterval(() => queries.push(client.streamQuery(request).collectResult()), 500).unref();
@@ -180,11 +200,251 @@ test("shows nodes and the hottest pod to operators only", async (context) => {
     await Promise.all(queries);
   });
   await page.getByRole("tab", { name: "Cluster" }).click();
-  await page.getByText("For operators only").waitFor();
+  await page.getByText("For operators only: paste an operator's token into “Operator token”.").waitFor();
   assert.equal(await page.getByRole("table").count(), 0);
   await page.getByLabel("Operator token").fill(cluster.operatorToken);
   await page.keyboard.press("Enter");
   for (const node of cluster.nodes) await page.getByRole("row", { name: `${node.id} ${node.url} ready` }).waitFor();
   await page.getByRole("cell", { name: pod.url }).waitFor();
   await assertAccessible(page, "cluster");
+});
+
+test("keeps the scroll position, selection and focus when the cluster's status is refreshed", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await page.setViewportSize({ width: 420, height: 800 });
+  await page.getByRole("tab", { name: "Cluster" }).click();
+  await page.getByLabel("Operator token").fill(cluster.operatorToken);
+  await page.keyboard.press("Enter");
+  await page.getByRole("cell", { name: "node-1" }).selectText();
+  await page
+    .locator(".table-viewport")
+    .first()
+    .evaluate((viewport) => {
+      viewport.focus();
+      viewport.scrollLeft = 100;
+    });
+  // The second request follows the rendering of the first response.
+  await page.waitForRequest("**/v1/cluster");
+  await page.waitForRequest("**/v1/cluster");
+  const state = await page.evaluate(() => [document.activeElement?.scrollLeft, getSelection()?.toString()]);
+  assert.deepEqual(state, [100, "node-1"]);
+});
+
+test("shows all final rows in a running feed, together with the posts that only the preview has", async (context) => {
+  const likers = Array.from({ length: 15 }, (_, index) => `<#user${index}>`).join(", ");
+  const posts = Array.from(
+    { length: 24 },
+    (_, index) =>
+      `<> :post <#${index}> . <#${index}> :text ${index} ; :author "a" ${index === 1 ? "" : `; :liker ${likers}`} .`,
+  );
+  pod.putDocument("/feed", `<> :post <feed-tail#post> . ${posts.join("\n")}`);
+  const releaseDocument = pod.putBlockedDocument("/feed-tail", "");
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const pattern = "?post :text ?text ; :author ?authorName OPTIONAL { ?post :liker ?liker }";
+  await submitQuery(page, `SELECT * { <${pod.url}/feed> :post ?post . ${pattern} } ORDER BY ?text`);
+  const assertFeed = async (expectedNote: string) => {
+    await page.getByText(expectedNote, { exact: true }).waitFor();
+    assert.deepEqual(await page.locator("article p:nth-child(2)").allTextContents(), Object.keys(posts));
+    assert.equal(await page.getByText("15 likes").count(), 23);
+  };
+  await assertFeed("24 posts in 346 rows, 1 provisional");
+  releaseDocument();
+  await assertFeed("24 posts in 346 rows");
+});
+
+test("downloads and copies all rows, with spreadsheet formulas escaped in CSV only", async (context) => {
+  const fieldsByValue = new Map([
+    ["=1+1", `"'=1+1"`],
+    ["\t@SUM(A1)", `"'\t@SUM(A1)"`],
+    ["-2+3", `"'-2+3"`],
+    ["＝1", `"'＝1"`],
+    ["-1.5", '"-1.5"'],
+    ['é, "b"\nc', '"é, ""b""\nc"'],
+    ...Array.from({ length: 60 }, (_, index) => [`text ${index}`, `"text ${index}"`] as const),
+  ]);
+  const values = [...fieldsByValue.keys()];
+  pod.putDocument(
+    "/export",
+    values.map((value, index) => `[] :index ${index} ; :value ${JSON.stringify(value)} .`).join("\n"),
+  );
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  const query = "SELECT ?index ?value ?constructor { [] :index ?index ; :value ?value } ORDER BY ?index";
+  await submitQuery(page, query, { Seeds: `${pod.url}/export` });
+  await waitForLabel(page, "Complete");
+
+  const records = [...fieldsByValue.values()].map((field, index) => `"${index}",${field},\r\n`);
+  const expectedCsv = `index,value,constructor\r\n${records.join("")}`;
+  assert.deepEqual(await downloadRows(page, "CSV"), { fileName: "ltq-results.csv", content: expectedCsv });
+  await getButton(page, "Copy").click();
+  await page.getByText("Copied 66 rows").waitFor();
+  assert.equal(await page.evaluate(() => navigator.clipboard.readText()), expectedCsv);
+
+  const { variables, rows } = await client.getRows((await waitForAcceptance(page)).queryId, { limit: 100 });
+  assert.deepEqual(JSON.parse((await downloadRows(page, "JSON")).content), {
+    head: { vars: variables },
+    results: { bindings: rows },
+  });
+  await page.getByRole("table").selectText();
+  assert.match(await page.evaluate(() => String(getSelection())), /^6\ttext 0\t?\n7\ttext 1/m);
+});
+
+test("keeps a query and its options through a reload and the choice of an example", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const assertDraft = async () => {
+    assert.equal(await page.getByLabel("SPARQL query").inputValue(), `${PREFIX}ASK { ?s :draft ?o }`);
+    assert.equal(await page.getByLabel("Maximum documents").inputValue(), "7");
+  };
+  await fillQuery(page, "ASK { ?s :draft ?o }", { "Maximum documents": "7" });
+  await Promise.all([page.waitForEvent("popup"), page.getByRole("link", { name: "OpenAPI" }).click()]);
+  await page.reload();
+  await assertDraft();
+
+  await page.getByLabel("Example", { exact: true }).selectOption("Followed users");
+  assert.match(await page.getByLabel("SPARQL query").inputValue(), /sn:follows/);
+  await page.reload();
+  await page.getByLabel("History").selectOption("ASK { ?s :draft ?o }");
+  await assertDraft();
+  await page.getByLabel("History").selectOption("Clear history");
+  assert.doesNotMatch(JSON.stringify(await page.context().storageState()), /ASK/);
+});
+
+test("names the options that are set while they are collapsed, and resets them", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const summary = page.locator("#options summary");
+  await summary.click();
+  await page.getByLabel("Reachability rule").selectOption("none");
+  await page.getByLabel("Within").fill(pod.url);
+  await summary.click();
+  assert.equal(await summary.innerText(), "Options (rule none, within)");
+  await getButton(page, "Reset").click();
+  assert.equal(await summary.innerText(), "Options");
+  const [request] = await Promise.all([page.waitForRequest("**/v1/queries"), submitQuery(page, "ASK {}")]);
+  assert.doesNotMatch(request.postData() ?? "", /reachability/);
+});
+
+test("submits once on a double click, and shows a pending cancellation", async (context) => {
+  context.after(pod.putBlockedDocument("/double-click", ""));
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  let submissionCount = 0;
+  page.on("request", (request) => (submissionCount += Number(request.method() === "POST")));
+  const releaseSubmission = await blockRequests(page, "POST");
+  await fillQuery(page, `ASK { <${pod.url}/double-click> ?p ?o }`);
+  await getButton(page, "Run query").dblclick();
+  await getButton(page, "Cancel").click();
+  await waitForLabel(page, "Cancelling");
+  assert.equal(submissionCount, 1);
+  releaseSubmission();
+  await getButton(page, "cancelled 1").waitFor();
+});
+
+test("cancels a query that is replaced before it is accepted", async (context) => {
+  context.after(pod.putBlockedDocument("/replaced", ""));
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const releaseSubmissions = await blockRequests(page, "POST");
+  await submitQuery(page, `ASK { <${pod.url}/replaced> ?p ?o }`);
+  await submitQuery(page, `ASK { <${pod.url}/absent> ?p ?o }`);
+  const cancellation = page.waitForRequest((request) => request.method() === "DELETE");
+  releaseSubmissions();
+  const { seeds, reasons } = await client.resumeQuery((await cancellation).url().replace(/.*\//, "")).collectResult();
+  assert.deepEqual([seeds, reasons], [[`${pod.url}/replaced`], { cancelled: 1 }]);
+  await waitForLabel(page, "Complete");
+  await page.getByText("The answer is false.").waitFor();
+});
+
+test("cancels a query with millions of rows after 100,000, and exports those", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT * { <${putHub("/product", 1500)}> :item ?first, ?second }`);
+  await waitForLabel(page, "Truncated");
+  const { fileName, content } = await downloadRows(page, "CSV");
+  assert.deepEqual([fileName, content.trim().split("\n").length], ["ltq-results-partial.csv", 100_001]);
+  assert.notEqual((await client.getStatus((await waitForAcceptance(page)).queryId)).state, "running");
+});
+
+test("does not call a partial ASK false, or warn of a satisfied LIMIT", async (context) => {
+  pod.putDocument("/limit", '<> :item <#a>, <unneeded#b> . <#a> :name "a" .');
+  context.after(pod.putBlockedDocument("/unneeded", ""));
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT * { <${pod.url}/limit> :item ?item . ?item :name ?name } LIMIT 1`);
+  await page.locator("#label .success", { hasText: "Limit reached" }).waitFor();
+  assert.doesNotMatch(await page.locator("#explanation").innerText(), /failed|hide/);
+  await submitQuery(page, `ASK { <${pod.url}/limit> :item ?item . ?item :name "b" }`, { "Maximum documents": "1" });
+  await page.getByText("No match in the documents read").waitFor();
+  assert.deepEqual(JSON.parse((await downloadRows(page, "JSON")).content), {
+    ltqStatus: "partial",
+    head: {},
+    boolean: false,
+  });
+});
+
+test("shows the cause, the query's id and a retry when a query or its manifest call fails", async (context) => {
+  pod.putDocument("/invalid", "not Turtle");
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await page.route("**/manifest", (route) => route.fulfill({ status: 500 }), { times: 1 });
+  await page.getByRole("tab", { name: "Manifest" }).click();
+  await submitQuery(page, `SELECT * { <${pod.url}/invalid> ?p ?o }`, {
+    "Required documents": ":blockList",
+    "Maximum cache age": "0",
+  });
+  const waitForNotice = async (cause: string) => {
+    const { queryId } = await waitForAcceptance(page);
+    await page.locator(".error", { hasText: cause }).getByText(queryId, { exact: true }).waitFor();
+  };
+  await waitForNotice("required_document_unavailable");
+  await page.getByText("The query failed, so it has no manifest.").waitFor();
+  pod.putDocument("/invalid", "");
+  await getButton(page, "Retry").click();
+  await waitForNotice("HTTP 500");
+  await assertAccessible(page, "manifest-error");
+  await getButton(page, "Retry").click();
+  await page.getByText("1 of 1 document").waitFor();
+});
+
+test("finds a WebID's pod in the manifest, names a filter that hides entries, and shows details in view", async (context) => {
+  pod.putDocument("/friends", "<> :item <bob/profile/card#me>, <bobby/profile/card#me> .");
+  pod.putDocument("/bob/profile/card", "<#me> :item <../posts/> .");
+  pod.putDocument("/bob/posts/", "<> :item <2027-01-08-first-post.ttl> .");
+  pod.putDocument("/bob/posts/2027-01-08-first-post.ttl", "not Turtle");
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT * { <${pod.url}/friends> :item+ ?item }`);
+  await getButton(page, "parse_error 1").click();
+  await page.getByLabel("Filter by URL").fill(`${pod.url}/bob/profile/card#me`);
+  await getButton(page, "Show 2 more, hidden by the filter parse_error").click();
+  await page.getByText(`3 of 5 documents, in ${pod.url}/bob/ `).waitFor();
+  const path = page.getByRole("listbox").locator("code > :last-child", { hasText: "first-post.ttl" });
+  for (const width of [1280, 420]) {
+    await page.setViewportSize({ width, height: 800 });
+    await path.click();
+    const box = await page.locator("#entry-details").boundingBox();
+    assert.ok(box && box.y >= 0 && box.y + box.height <= 800, `expected visible details at width ${width}`);
+    assert.ok(
+      await path.evaluate((span) => span.scrollWidth <= span.clientWidth),
+      `expected the whole path at width ${width}`,
+    );
+    await assertAccessible(page, `entry-${width}`);
+  }
+});
+
+test("keeps the manifest's filter, scroll position, selection and focus through a rerun", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT * { <${putHub("/rerun", 100)}> :item/:name ?name }`, { "Maximum documents": "1" });
+  await getButton(page, "max_documents 100").click();
+  const list = page.getByRole("listbox");
+  await list.waitFor();
+  await list.press("End");
+  const readState = () =>
+    list.evaluate((element) => [
+      element.scrollTop,
+      element.querySelector('[aria-selected="true"]')?.textContent,
+      element.matches(":focus"),
+    ]);
+  const expectedState = await readState();
+  const releaseSubmission = await blockRequests(page, "POST");
+  await getButton(page, "Run query").click();
+  await page.getByText("manifest of the previous run").waitFor();
+  await list.focus();
+  releaseSubmission();
+  await page.locator("#manifest-status").waitFor({ state: "hidden" });
+  await page.getByText("100 of 101 documents").waitFor();
+  assert.deepEqual(await readState(), expectedState);
 });

@@ -1,24 +1,35 @@
-import { LtqClient, LtqError, type ClusterStatus, type NodeStatus } from "@ltq/client";
-import { createBadge, createElement, createIsolatedText, createTable, getElement, type Content } from "./dom.js";
+import { LtqClient, LtqError, type ClusterStatus, type DownNode, type NodeStatus } from "@ltq/client";
+import {
+  createBadge,
+  createElement,
+  createIsolatedText,
+  createTable,
+  getElement,
+  patchChildren,
+  type Content,
+} from "./dom.js";
 import { formatCount, formatError } from "./format.js";
 
 const POLL_INTERVAL_MS = 2000;
+const MAX_STATUS_AGE_MS = 2 * POLL_INTERVAL_MS;
 
-/** Polls and shows the cluster's status. The node decides who is an operator. A stale status is never shown. */
+/** Polls and shows the cluster's status. The node decides who is an operator. An old status is marked as stale. */
 export class ClusterView {
   readonly #note = getElement("cluster-note", HTMLElement);
   readonly #container = getElement("cluster-status", HTMLElement);
+  readonly #tokenInput = getElement("operator-token", HTMLInputElement);
   readonly #client: LtqClient;
   #controller: AbortController | undefined;
   #pollTimer: number | undefined;
+  #staleTimer: number | undefined;
+  #updateTime: Date | undefined;
 
   /** While the operator token is empty, `getUserToken` supplies the token. */
   constructor(server: string, getUserToken: () => string) {
-    const tokenInput = getElement("operator-token", HTMLInputElement);
     this.#client = new LtqClient({
       servers: [server],
-      getToken: () => tokenInput.value || getUserToken(),
-      responseTimeoutMs: 15_000,
+      getToken: () => this.#tokenInput.value || getUserToken(),
+      responseTimeoutMs: 5000,
       retryTimeoutMs: 0,
     });
     getElement("operator-form", HTMLFormElement).addEventListener("submit", (event) => {
@@ -30,7 +41,7 @@ export class ClusterView {
   setPolling(isEnabled: boolean): void {
     this.#controller?.abort();
     clearTimeout(this.#pollTimer);
-    this.#container.replaceChildren();
+    this.#clearStatus("Loading the status…");
     if (!isEnabled) return;
     this.#controller = new AbortController();
     void this.#pollStatus(this.#controller.signal);
@@ -38,16 +49,40 @@ export class ClusterView {
 
   async #pollStatus(signal: AbortSignal): Promise<void> {
     try {
-      this.#container.replaceChildren(...createCards(await this.#client.getClusterStatus({ signal })));
-      this.#note.textContent = "";
+      this.#showStatus(await this.#client.getClusterStatus({ signal }));
     } catch (error) {
       if (signal.aborted) return;
-      this.#container.replaceChildren();
-      const isRefused = error instanceof LtqError && ["forbidden", "invalid_token"].includes(error.code);
-      this.#note.textContent = isRefused ? `For operators only: ${error.message}` : formatError(error);
-      if (isRefused) return;
+      if (error instanceof LtqError && ["forbidden", "invalid_token"].includes(error.code)) {
+        const cause = this.#tokenInput.value ? formatError(error) : "";
+        this.#clearStatus(`For operators only: paste an operator's token into “Operator token”. ${cause}`);
+        return;
+      }
+      this.#markStale(formatError(error));
     }
     this.#pollTimer = window.setTimeout(() => void this.#pollStatus(signal), POLL_INTERVAL_MS);
+  }
+
+  #showStatus(status: ClusterStatus): void {
+    patchChildren(this.#container, createCards(status));
+    this.#container.classList.remove("stale");
+    this.#note.textContent = "";
+    this.#updateTime = new Date();
+    clearTimeout(this.#staleTimer);
+    this.#staleTimer = window.setTimeout(() => this.#markStale("The node does not respond."), MAX_STATUS_AGE_MS);
+  }
+
+  #markStale(cause: string): void {
+    this.#container.classList.add("stale");
+    const prefix = this.#updateTime ? `Stale: this status is from ${this.#updateTime.toLocaleTimeString()}. ` : "";
+    this.#note.textContent = prefix + cause;
+  }
+
+  #clearStatus(note: string): void {
+    clearTimeout(this.#staleTimer);
+    this.#updateTime = undefined;
+    this.#container.replaceChildren();
+    this.#container.classList.remove("stale");
+    this.#note.textContent = note;
   }
 }
 
@@ -64,7 +99,10 @@ function createCards(status: ClusterStatus): HTMLElement[] {
   return [
     createCard(
       "Nodes",
-      createTable(nodeHeadings, status.nodes.map(createNodeCells)),
+      createTable(nodeHeadings, [
+        ...status.nodes.map(createNodeCells),
+        ...(status.downNodes ?? []).map(createDownNodeCells),
+      ]),
       createElement("p", "muted", replication),
     ),
     createCard(
@@ -86,6 +124,10 @@ function createNodeCells({ id, url, safeToStop, load }: NodeStatus): Content[] {
       ]
     : [createBadge("danger", "no response"), "–", "–", "–"];
   return [id, url, ...loadCells, safeToStop ? createBadge("success", "yes") : createBadge("danger", "no")];
+}
+
+function createDownNodeCells({ id, url, since }: DownNode): Content[] {
+  return [id, url, createBadge("danger", `down since ${new Date(since).toLocaleTimeString()}`), "–", "–", "–", "–"];
 }
 
 function createMeter(label: string, fraction: number): HTMLElement {

@@ -53,5 +53,22 @@ export function createTable(headings: readonly string[], rows: readonly Content[
     createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   const head = createElement("thead", "", createRow("th", headings));
   const body = createElement("tbody", "", ...rows.map((cells) => createRow("td", cells)));
-  return createElement("div", "table-viewport", createElement("table", "", head, body));
+  const viewport = createElement("div", "table-viewport", createElement("table", "", head, body));
+  return Object.assign(viewport, { tabIndex: 0 });
+}
+
+/**
+ * Makes the children of `parent` equal to `children`, which must have no event listeners. Unchanged nodes stay in the
+ * document, and so keep their scroll position, text selection and focus.
+ */
+export function patchChildren(parent: Node, children: readonly Node[]): void {
+  const oldChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (!oldChild) parent.appendChild(child);
+    else if (oldChild.isEqualNode(child)) return;
+    else if (oldChild.cloneNode().isEqualNode(child.cloneNode())) patchChildren(oldChild, [...child.childNodes]);
+    else oldChild.replaceWith(child);
+  });
+  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
 }

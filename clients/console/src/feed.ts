@@ -2,12 +2,14 @@
 import type { Bindings } from "@ltq/client";
 import { createElement, createIsolatedText, createLink } from "./dom.js";
 import { formatCount } from "./format.js";
+import type { MergedRows } from "./preview-merger.js";
 
 const VISIBLE_COMMENT_COUNT = 2;
 const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 export interface Post {
   firstRow: Bindings;
+  hasFinalRow: boolean;
   likers: Set<string>;
   commentTextsById: Map<string, string>;
 }
@@ -17,22 +19,24 @@ export function isFeedQuery(variables: readonly string[]): boolean {
 }
 
 /** Returns the posts in the order of their first rows. */
-export function groupPosts(rows: readonly Bindings[]): Post[] {
+export function groupPosts({ rows, provisionalRows }: MergedRows): Post[] {
   const postsByIri = new Map<string | undefined, Post>();
   for (const row of rows) {
     const post: Post = postsByIri.get(row.post?.value) ?? {
       firstRow: row,
+      hasFinalRow: false,
       likers: new Set(),
       commentTextsById: new Map(),
     };
     postsByIri.set(row.post?.value, post);
+    post.hasFinalRow ||= !provisionalRows.has(row);
     if (row.liker) post.likers.add(row.liker.value);
     if (row.commentText) post.commentTextsById.set((row.comment ?? row.commentText).value, row.commentText.value);
   }
   return [...postsByIri.values()];
 }
 
-export function createPostElement({ firstRow, likers, commentTextsById }: Post): HTMLElement {
+export function createPostElement({ firstRow, hasFinalRow, likers, commentTextsById }: Post): HTMLElement {
   const authorName = firstRow.authorName?.value ?? "";
   const counts = {
     like: Number(firstRow.likeCount?.value ?? likers.size),
@@ -53,7 +57,7 @@ export function createPostElement({ firstRow, likers, commentTextsById }: Post):
     .map((comment) => createElement("blockquote", "", createIsolatedText(comment)));
   return createElement(
     "article",
-    "post",
+    hasFinalRow ? "post" : "post provisional",
     createAvatar(authorName),
     createElement("div", "stack", heading, text, ...comments),
   );

@@ -8,8 +8,8 @@ import { initializeTabs } from "./tabs.js";
 const server = new URL(".", location.href).href;
 const getToken = (): string => form.getToken();
 
-const runner = new QueryRunner(new LtqClient({ servers: [server], getToken }));
-const form = new QueryForm((request) => void runner.runQuery(request));
+const form: QueryForm = new QueryForm((request) => void runner.runQuery(request));
+const runner = new QueryRunner(new LtqClient({ servers: [server], getToken }), form);
 const clusterView = new ClusterView(server, getToken);
 initializeTabs("page-tabs", (tabId) => clusterView.setPolling(tabId === "cluster-tab"));
 initializeTabs("answer-tabs");

@@ -1,6 +1,7 @@
 import type { ManifestEntry } from "@ltq/client";
-import { createButton, createDefinitions, createElement, getElement } from "./dom.js";
+import { createButton, createDefinitions, createElement, createIsolatedText, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
+import { parseUrlFilter } from "./url-filter.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** Generated pages can form a chain as long as the manifest. */
@@ -13,33 +14,46 @@ export class ManifestView {
   readonly #reasonFilter = getElement("reason-filter", HTMLSelectElement);
   readonly #note = getElement("manifest-note", HTMLElement);
   readonly #details = getElement("entry-details", HTMLElement);
-  readonly #list = new VirtualList(getElement("manifest-list", HTMLElement), createCells, (entry) =>
-    this.#showEntry(entry),
-  );
+  readonly #list = new VirtualList(getElement("manifest-list", HTMLElement), createCells, (entry) => {
+    this.#showEntry(entry);
+    this.#details.scrollIntoView({ block: "nearest" });
+  });
+  readonly #clearButton = getElement("clear-filters", HTMLButtonElement);
+  #selectedUrl: string | undefined;
   #entriesByUrl: Map<string, ManifestEntry> | undefined;
 
   constructor() {
     getElement("manifest-filters", HTMLElement).addEventListener("input", () => this.#applyFilters());
+    this.#clearButton.addEventListener("click", () => {
+      this.#outcomeFilter.value = this.#reasonFilter.value = "";
+      this.#applyFilters();
+      this.#urlFilter.focus();
+    });
     this.resetView();
   }
 
   resetView(): void {
     this.#entriesByUrl = undefined;
     this.#urlFilter.value = "";
-    this.#note.textContent = "The manifest is loaded when a query ends.";
-    this.#list.setItems([]);
-    this.#details.replaceChildren();
+    this.#selectedUrl = undefined;
     this.setFilterOptions({}, {});
+    this.#applyFilters();
+  }
+
+  hasEntries(): boolean {
+    return this.#entriesByUrl !== undefined;
   }
 
   setFilterOptions(outcomeCounts: Record<string, number>, reasonCounts: Record<string, number>): void {
-    this.#outcomeFilter.replaceChildren(new Option("All outcomes", ""), ...createOptions(outcomeCounts));
-    this.#reasonFilter.replaceChildren(new Option("All reasons", ""), ...createOptions(reasonCounts));
+    replaceOptions(this.#outcomeFilter, "All outcomes", outcomeCounts);
+    replaceOptions(this.#reasonFilter, "All reasons", reasonCounts);
   }
 
+  /** Keeps the filters, scroll position and selection. Sorting by URL gives each run of a query the same order. */
   setEntries(entries: readonly ManifestEntry[]): void {
-    this.#entriesByUrl = new Map(entries.map((entry) => [entry.url, entry]));
-    this.#applyFilters();
+    const sortedEntries = entries.toSorted((first, second) => (first.url < second.url ? -1 : 1));
+    this.#entriesByUrl = new Map(sortedEntries.map((entry) => [entry.url, entry]));
+    this.#renderMatches();
   }
 
   /** Opens the manifest with only the entries that have `reason`. */
@@ -53,23 +67,33 @@ export class ManifestView {
   }
 
   #applyFilters(): void {
-    if (!this.#entriesByUrl) return;
-    // Manifest URLs have no fragment, so a pasted WebID finds its document.
-    const urlText = this.#urlFilter.value.trim().replace(/#.*/, "").toLowerCase();
+    this.#renderMatches();
+    this.#list.scrollToIndex(0);
+  }
+
+  #renderMatches(): void {
+    const entries = [...(this.#entriesByUrl?.values() ?? [])];
+    const { description, matchesEntry } = parseUrlFilter(this.#urlFilter.value);
+    const urlMatches = entries.filter(matchesEntry);
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
-    const matches = [...this.#entriesByUrl.values()].filter(
-      (entry) =>
-        (!outcome || entry.outcome === outcome) &&
-        (!reason || ("reason" in entry && entry.reason === reason)) &&
-        entry.url.toLowerCase().includes(urlText),
+    const matches = urlMatches.filter(
+      (entry) => (!outcome || entry.outcome === outcome) && (!reason || ("reason" in entry && entry.reason === reason)),
     );
-    this.#note.textContent = `${matches.length.toLocaleString()} of ${formatCount(this.#entriesByUrl.size, "document")}`;
-    this.#list.setItems(matches);
-    this.#details.replaceChildren();
+    const hiddenCount = urlMatches.length - matches.length;
+    const countText = `${matches.length.toLocaleString()} of ${formatCount(entries.length, "document")}`;
+    this.#note.textContent = this.hasEntries() ? countText + description : "";
+    this.#clearButton.hidden = hiddenCount === 0;
+    this.#clearButton.textContent = `Show ${hiddenCount.toLocaleString()} more, hidden by the filter ${`${outcome} ${reason}`.trim()}`;
+    const selectedIndex = matches.findIndex((entry) => entry.url === this.#selectedUrl);
+    const selectedEntry = matches[selectedIndex];
+    this.#list.setItems(matches, selectedIndex);
+    if (selectedEntry) this.#showEntry(selectedEntry);
+    else this.#details.replaceChildren();
   }
 
   #showEntry(entry: ManifestEntry): void {
+    this.#selectedUrl = entry.url;
     const chain = this.#traceDiscovery(entry);
     const steps = chain.map((step) =>
       createElement(
@@ -106,16 +130,24 @@ export class ManifestView {
   }
 }
 
-function createOptions(counts: Record<string, number>): HTMLOptionElement[] {
-  return Object.entries(counts)
+function replaceOptions(select: HTMLSelectElement, defaultLabel: string, counts: Record<string, number>): void {
+  const options = Object.entries(counts)
     .filter(([, count]) => count > 0)
-    .map(([name, count]) => new Option(`${name} (${count.toLocaleString()})`, name));
+    .map(([name, count]) => new Option(`${name} (${count.toLocaleString()})`, name, false, name === select.value));
+  select.replaceChildren(new Option(defaultLabel, ""), ...options);
 }
 
 function createCells(entry: ManifestEntry): HTMLElement[] {
+  // In a narrow row the origin is truncated before the path.
+  const origin = /^\w+:\/\/[^/]*/.exec(entry.url)?.[0] ?? "";
   return [
     createElement("span", `swatch ${entry.outcome}`, entry.outcome),
-    createElement("code", "", entry.url),
+    createElement(
+      "code",
+      "",
+      createElement("span", "muted", origin),
+      createElement("span", "", createIsolatedText(entry.url.slice(origin.length))),
+    ),
     createElement("span", "muted", summarizeEntry(entry)),
   ];
 }

@@ -1,23 +1,33 @@
-import type { QueryRequest, Rule } from "@ltq/client";
+import { LtqError, type QueryRequest, type Rule } from "@ltq/client";
 import { getElement } from "./dom.js";
 import { createExamples, EXAMPLE_RULE } from "./examples.js";
+import { formatError } from "./format.js";
+import { QueryEditor } from "./query-editor.js";
+import { QueryHistory, type Draft } from "./query-history.js";
 
-/** The editor with its examples, options and token. The token exists only as the value of its input. */
+/** The editor with its examples, history, options and token. The token exists only as the value of its input. */
 export class QueryForm {
   readonly #form = getElement("query-form", HTMLFormElement);
-  readonly #editor = getElement("query", HTMLTextAreaElement);
+  readonly #editor = new QueryEditor();
+  readonly #history = new QueryHistory((draft) => this.#replaceDraft(draft));
+  readonly #fields = [...this.#form.querySelectorAll<HTMLInputElement>("[name]")];
+  readonly #resetButton = getElement("reset-options", HTMLButtonElement);
   readonly #tokenInput = getElement("token", HTMLInputElement);
-  readonly #ruleSelect = getElement("rule", HTMLSelectElement);
   readonly #exampleSelect = getElement("examples", HTMLSelectElement);
+  /** The text of the last example, which the history need not keep. */
+  #exampleQuery = "";
 
   constructor(onSubmit: (request: QueryRequest) => void) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
-    this.#ruleSelect.addEventListener("change", () => this.#setRule(this.#ruleSelect.value));
-    this.#tokenInput.addEventListener("input", () => this.#loadExample());
-    this.#editor.addEventListener("input", () => (this.#exampleSelect.value = ""));
+    this.#tokenInput.addEventListener("input", () => this.#loadExample(this.#readDraft().rule ?? ""));
+    getElement("query", HTMLElement).addEventListener("input", () => (this.#exampleSelect.value = ""));
+    for (const field of this.#fields) field.addEventListener("input", () => this.#handleChange());
+    this.#resetButton.addEventListener("click", () => this.#writeDraft({ query: this.#readDraft().query }));
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
+      this.#tokenInput.ariaInvalid = null;
+      this.#history.addEntry(this.#readDraft());
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {
@@ -30,7 +40,9 @@ export class QueryForm {
     options.addEventListener("invalid", () => (options.open = true), { capture: true });
     window.addEventListener("hashchange", () => this.#consumeFragment());
 
-    this.#exampleSelect.selectedIndex = 1;
+    const draft = this.#history.loadDraft();
+    if (draft?.query) this.#writeDraft(draft);
+    else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
     this.#consumeFragment();
   }
@@ -39,18 +51,61 @@ export class QueryForm {
     return this.#tokenInput.value.trim().replace(/^Bearer\s+/i, "");
   }
 
-  /** The rule stays in effect while the options are collapsed, so their summary names it. */
-  #setRule(rule: string): void {
-    this.#ruleSelect.value = rule;
-    this.#ruleSelect.selectedIndex = Math.max(0, this.#ruleSelect.selectedIndex);
-    getElement("rule-note", HTMLElement).textContent = this.#ruleSelect.value && `(rule ${this.#ruleSelect.value})`;
+  submitForm(): void {
+    this.#form.requestSubmit();
   }
 
-  #loadExample(): void {
+  /** Returns the message for the `error` of `request`, and moves the focus to its cause if that is in the form. */
+  diagnoseError(error: unknown, request: QueryRequest): string {
+    if (!(error instanceof LtqError)) return formatError(error);
+    if (error.code === "invalid_token") {
+      this.#tokenInput.ariaInvalid = "true";
+      this.#tokenInput.focus();
+      return this.getToken()
+        ? `Replace the value of “Access token”. ${formatError(error)}`
+        : "This cluster requires a token. Paste your JWT into “Access token”.";
+    }
+    const position = /^line (\d+), column (\d+):/.exec(error.message);
+    if (position && request.query === this.#readDraft().query) {
+      this.#editor.markError(Number(position[1]), Number(position[2]));
+    }
+    return formatError(error);
+  }
+
+  #readDraft(): Draft {
+    return Object.fromEntries(this.#fields.filter(({ value }) => value.trim()).map(({ name, value }) => [name, value]));
+  }
+
+  #writeDraft(draft: Draft): void {
+    for (const field of this.#fields) field.value = draft[field.name] ?? "";
+    this.#handleChange();
+  }
+
+  /** Moves the user's own query to the history first. */
+  #replaceDraft(draft: Draft, exampleTitle = ""): void {
+    const previousDraft = this.#readDraft();
+    if (previousDraft.query && previousDraft.query !== this.#exampleQuery) this.#history.addEntry(previousDraft);
+    this.#exampleSelect.value = exampleTitle;
+    this.#writeDraft(draft);
+  }
+
+  /** Options stay in effect while they are collapsed, so their summary names them. */
+  #handleChange(): void {
+    const { query, ...options } = this.#readDraft();
+    const labels = Object.entries(options).map(([name, value = ""]) =>
+      /^\w+$/.test(value) ? `${name} ${value}` : name,
+    );
+    getElement("options-note", HTMLElement).textContent = labels.length > 0 ? `(${labels.join(", ")})` : "";
+    this.#resetButton.hidden = labels.length === 0;
+    this.#editor.renderLineNumbers();
+    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options });
+  }
+
+  #loadExample(rule = EXAMPLE_RULE): void {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
     if (!query) return;
-    this.#editor.value = query;
-    this.#setRule(EXAMPLE_RULE);
+    this.#replaceDraft({ ...this.#readDraft(), query, rule }, this.#exampleSelect.value);
+    this.#exampleQuery = query;
   }
 
   /** A link only fills in the form: it never runs a query with the user's token. */
@@ -60,18 +115,14 @@ export class QueryForm {
     history.replaceState(null, "", location.pathname + location.search);
     this.#tokenInput.value = parameters.get("token") ?? this.#tokenInput.value;
     const query = parameters.get("query");
-    if (query) {
-      this.#editor.value = query;
-      this.#setRule(parameters.get("rule") ?? "");
-      this.#exampleSelect.value = "";
-    }
-    this.#loadExample();
+    if (query) this.#replaceDraft({ query, rule: parameters.get("rule") ?? "" });
+    else this.#loadExample();
     getElement("run", HTMLButtonElement).focus();
   }
 
   #createRequest(): QueryRequest {
-    const fields = new FormData(this.#form);
-    const readText = (name: string) => (fields.get(name) as string).trim() || undefined;
+    const draft = this.#readDraft();
+    const readText = (name: string) => draft[name]?.trim();
     const readNumber = (name: string) => (readText(name) ? Number(readText(name)) : undefined);
     const readList = (name: string) => readText(name)?.split(/\s+/);
     const reachability = {
@@ -80,7 +131,8 @@ export class QueryForm {
       within: readList("within"),
     };
     return {
-      query: this.#editor.value,
+      query: draft.query ?? "",
+      required: readText("required"),
       seeds: readList("seeds"),
       reachability: Object.values(reachability).some(Boolean) ? reachability : undefined,
       maxDocuments: readNumber("maxDocuments"),

@@ -1,94 +1,104 @@
-import type { LtqClient, QueryRequest, QueryStream } from "@ltq/client";
+import type { LtqClient, QueryRequest } from "@ltq/client";
+import { DetailLoader } from "./detail-loader.js";
 import { getElement } from "./dom.js";
+import { createErrorNotice } from "./error-notice.js";
 import { formatError } from "./format.js";
 import { ManifestView } from "./manifest-view.js";
+import { showPlan } from "./plan-view.js";
+import type { QueryForm } from "./query-form.js";
+import { QueryRun, type RunOutcome, type RunState } from "./query-run.js";
 import { ResultsView } from "./results-view.js";
 import { TraversalView } from "./traversal-view.js";
 
-const PLAN_PLACEHOLDER = "The plan is loaded when a query ends.";
-
-/** Runs one query at a time and passes its events to the views. A new query cancels the previous one. */
+/** Runs one query at a time and passes its events to the views. A different request cancels the running one. */
 export class QueryRunner {
   readonly #client: LtqClient;
+  readonly #form: QueryForm;
   readonly #cancelButton = getElement("cancel", HTMLButtonElement);
-  readonly #errorMessage = getElement("query-error", HTMLElement);
-  readonly #plan = getElement("plan", HTMLElement);
+  readonly #errorContainer = getElement("query-error", HTMLElement);
   readonly #results = new ResultsView();
   readonly #manifest = new ManifestView();
   readonly #traversal = new TraversalView((reason) => this.#manifest.showReason(reason));
-  #controller = new AbortController();
-  #runningStream: QueryStream | undefined;
+  readonly #manifestLoader = new DetailLoader(
+    "manifest",
+    (id, options) => this.#client.getManifest(id, options),
+    (manifest) => this.#manifest.setEntries(manifest.documents),
+  );
+  readonly #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
+  #run: QueryRun | undefined;
 
-  constructor(client: LtqClient) {
+  constructor(client: LtqClient, form: QueryForm) {
     this.#client = client;
-    this.#plan.textContent = PLAN_PLACEHOLDER;
+    this.#form = form;
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
   }
 
   async runQuery(request: QueryRequest): Promise<void> {
-    this.#cancelQuery();
-    this.#controller.abort();
-    this.#controller = new AbortController();
-    const { signal } = this.#controller;
-    const stream = this.#client.streamQuery(request, { signal, onRetry: (cause) => this.#traversal.showRetry(cause) });
-    this.#resetViews(stream);
-    try {
-      await this.#showEvents(stream, signal);
-      if (stream.id) await this.#loadDetails(stream.id, signal);
-    } catch (error) {
-      if (!signal.aborted) this.#showError(formatError(error));
-    }
-  }
-
-  #resetViews(stream: QueryStream): void {
-    this.#errorMessage.textContent = "";
-    this.#plan.textContent = PLAN_PLACEHOLDER;
-    this.#results.setStream(stream);
-    this.#manifest.resetView();
-    this.#traversal.resetView("Running");
-  }
-
-  async #showEvents(stream: QueryStream, signal: AbortSignal): Promise<void> {
-    this.#setRunningStream(stream);
-    try {
-      for await (const event of stream) {
+    if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
+    this.#run?.abandonQuery();
+    this.#resetViews(this.#run?.request.query === request.query);
+    const run = new QueryRun(this.#client, request, {
+      onEvent: (event, stream) => {
         this.#traversal.showEvent(event);
-        this.#results.showEvent(event);
+        this.#results.showEvent(event, stream);
+        if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
-      }
-    } catch (error) {
-      if (!signal.aborted) this.#traversal.showFailure();
-      throw error;
-    } finally {
-      if (this.#runningStream === stream) this.#setRunningStream(undefined);
-    }
+      },
+      onState: (state) => this.#showState(state),
+      onCancellationFailure: (error) =>
+        this.#showError(`The cancellation failed. ${formatError(error)}`, () => this.#cancelQuery()),
+    });
+    this.#run = run;
+    const outcome = await run.readEvents();
+    if (this.#run === run) this.#showOutcome(run, outcome);
   }
 
-  async #loadDetails(id: string, signal: AbortSignal): Promise<void> {
-    this.#manifest.setEntries((await this.#client.getManifest(id, { signal })).documents);
-    const { node = "unknown", explanation = "" } = await this.#client.getStatus(id, { signal });
-    this.#plan.textContent = `Query: ${id}\nNode: ${node}\n\n${explanation}`;
-  }
-
-  #showError(message: string): void {
-    this.#errorMessage.textContent = message;
-    this.#errorMessage.scrollIntoView({ block: "center" });
-  }
-
-  #setRunningStream(stream: QueryStream | undefined): void {
-    this.#runningStream = stream;
-    this.#cancelButton.disabled = !stream;
-  }
-
-  /** An accepted query ends as partial through its stream. Before that, only the submission can be aborted. */
   #cancelQuery(): void {
-    if (this.#runningStream?.id) {
-      this.#client.cancelQuery(this.#runningStream.id).catch((error: unknown) => {
-        this.#showError(`The cancellation failed. ${formatError(error)}`);
-      });
-    } else if (this.#runningStream) {
-      this.#controller.abort();
-      this.#traversal.resetView("Cancelled");
+    this.#errorContainer.replaceChildren();
+    void this.#run?.cancelQuery();
+  }
+
+  #resetViews(isRerun: boolean): void {
+    this.#errorContainer.replaceChildren();
+    this.#results.resetView();
+    this.#traversal.resetView();
+    this.#showState("Running");
+    if (!isRerun) this.#manifest.resetView();
+    this.#manifestLoader.showPlaceholder(
+      this.#manifest.hasEntries()
+        ? "This is the manifest of the previous run, until the query ends."
+        : "The manifest appears when the query ends.",
+    );
+    showPlan(undefined);
+    this.#planLoader.showPlaceholder("The plan appears when the query is accepted.");
+  }
+
+  #showState(state: RunState): void {
+    this.#traversal.showState(state);
+    this.#cancelButton.disabled = state === "Cancelling";
+  }
+
+  #showOutcome({ id, request }: QueryRun, outcome: RunOutcome): void {
+    this.#cancelButton.disabled = true;
+    if (outcome.type !== "ended") {
+      this.#results.showInterruption();
+      this.#traversal.showInterruption(outcome.type);
     }
+    if (outcome.type === "failed") {
+      this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());
+    }
+    if (id) void this.#planLoader.loadDetail(id);
+    else this.#planLoader.showPlaceholder("The query was not accepted, so it has no plan.");
+    if (id && outcome.type !== "failed") {
+      void this.#manifestLoader.loadDetail(id);
+    } else {
+      this.#manifest.resetView();
+      this.#manifestLoader.showPlaceholder(`The query ${id ? "failed" : "was not accepted"}, so it has no manifest.`);
+    }
+  }
+
+  #showError(message: string, onRetry: () => void): void {
+    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.id, onRetry));
+    this.#errorContainer.scrollIntoView({ block: "nearest" });
   }
 }

@@ -1,21 +1,31 @@
-import type { AcceptedEvent, Bindings, QueryEvent, QueryStream, RdfTerm } from "@ltq/client";
-import { createIsolatedText, createLink, createTable, getElement, type Content } from "./dom.js";
+import type { AcceptedEvent, QueryEvent, QueryStream, RdfTerm } from "@ltq/client";
+import { listTerms } from "./answer.js";
+import { createIsolatedText, createLink, createTable, getElement, patchChildren, type Content } from "./dom.js";
+import { ExportControls } from "./export-controls.js";
 import { createPostElement, groupPosts, isFeedQuery } from "./feed.js";
 import { formatCount } from "./format.js";
+import { PreviewMerger, type MergedRows } from "./preview-merger.js";
 
 const PAGE_SIZE = 50;
 const RENDER_INTERVAL_MS = 100;
 
-/** Shows the first pages of a stream's sorted rows, or its preview, as a feed or a table. */
+/** An ASK without a row is false only if every reachable document was read. */
+const NO_MATCH_TEXTS = {
+  running: "No match yet.",
+  complete: "The answer is false.",
+  partial: "No match in the documents read. The unread ones may have one.",
+};
+
+/** Shows the first pages of a stream's final and provisional rows as a feed or a table. */
 export class ResultsView {
   readonly #container = getElement("results", HTMLElement);
   readonly #note = getElement("results-note", HTMLElement);
   readonly #tableOption = getElement("table-option", HTMLElement);
   readonly #tableCheckbox = getElement("show-table", HTMLInputElement);
   readonly #moreButton = getElement("show-more", HTMLButtonElement);
-  #stream: QueryStream | undefined;
-  #accepted: AcceptedEvent | undefined;
-  #hasEnded = false;
+  readonly #exportControls = new ExportControls();
+  #query: { stream: QueryStream; accepted: AcceptedEvent; merger: PreviewMerger } | undefined;
+  #state: keyof typeof NO_MATCH_TEXTS = "running";
   #visibleCount = PAGE_SIZE;
   #renderTimer: number | undefined;
 
@@ -27,55 +37,74 @@ export class ResultsView {
     });
   }
 
-  setStream(stream: QueryStream): void {
-    this.#stream = stream;
-    this.#accepted = undefined;
-    this.#hasEnded = false;
+  resetView(): void {
+    this.#query = undefined;
+    this.#state = "running";
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
     this.#note.textContent = "No rows received.";
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
+    this.#exportControls.setAnswer(undefined);
   }
 
-  showEvent(event: QueryEvent): void {
-    if (event.type === "accepted") this.#accepted = event;
+  showEvent(event: QueryEvent, stream: QueryStream): void {
+    if (event.type === "accepted") {
+      this.#query = { stream, accepted: event, merger: new PreviewMerger(event.variables) };
+    }
+    if (event.type === "row") this.#query?.merger.addFinalRow(event.bindings);
     if (event.type === "end") {
-      this.#hasEnded = true;
+      this.#state = event.status;
       this.#renderResults();
     } else if (event.type !== "progress") {
       this.#renderTimer ??= window.setTimeout(() => this.#renderResults(), RENDER_INTERVAL_MS);
     }
   }
 
+  /** Keeps the final rows of a stream that stopped without an `end` event. */
+  showInterruption(): void {
+    this.#state = "partial";
+    this.#renderResults();
+  }
+
   #renderResults(): void {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = undefined;
-    if (!this.#stream || !this.#accepted) return;
-    const { preview, rows } = this.#stream;
-    if (this.#accepted.form === "ask") {
-      this.#note.textContent = this.#hasEnded ? `The answer is ${rows.length > 0}.` : "No answer yet.";
+    if (!this.#query) return;
+    const { stream, accepted, merger } = this.#query;
+    this.#exportControls.setAnswer({ ...accepted, rows: stream.rows, isComplete: this.#state === "complete" });
+    if (accepted.form === "ask") {
+      this.#note.textContent = stream.rows.length > 0 ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
       return;
     }
-    const countText = this.#renderRows(this.#accepted.variables, preview ?? rows);
-    this.#note.textContent = preview ? `Preview: ${countText} from the documents read so far` : countText;
+    const merged = merger.mergeRows(stream.rows, this.#state === "running" ? (stream.preview ?? []) : []);
+    const isFeed = isFeedQuery(accepted.variables);
+    const postCount = isFeed && !this.#tableCheckbox.checked ? this.#renderFeed(merged) : undefined;
+    if (postCount === undefined) this.#renderTable(accepted.variables, merged);
+    this.#tableOption.hidden = !isFeed;
+    this.#moreButton.hidden = (postCount ?? merged.rows.length) <= this.#visibleCount;
+    this.#note.textContent =
+      (postCount === undefined ? "" : `${formatCount(postCount, "post")} in `) +
+      formatCount(merged.rows.length, "row") +
+      (merged.provisionalRows.size > 0 ? `, ${merged.provisionalRows.size} provisional` : "");
   }
 
-  /** Returns the number of posts or rows as text. */
-  #renderRows(variables: readonly string[], rows: readonly Bindings[]): string {
-    const isFeed = isFeedQuery(variables);
-    const posts = isFeed && !this.#tableCheckbox.checked ? groupPosts(rows) : undefined;
-    this.#tableOption.hidden = !isFeed;
-    this.#moreButton.hidden = (posts ?? rows).length <= this.#visibleCount;
-    if (posts) {
-      this.#container.replaceChildren(...posts.slice(0, this.#visibleCount).map(createPostElement));
-      return formatCount(posts.length, "post");
-    }
-    const createCells = (row: Bindings) =>
-      variables.map((name) => createTermCell(Object.hasOwn(row, name) ? row[name] : undefined));
-    const headings = variables.map((name) => `?${name}`);
-    this.#container.replaceChildren(createTable(headings, rows.slice(0, this.#visibleCount).map(createCells)));
-    return formatCount(rows.length, "row");
+  /** Returns the number of posts. */
+  #renderFeed(merged: MergedRows): number {
+    const posts = groupPosts(merged);
+    patchChildren(this.#container, posts.slice(0, this.#visibleCount).map(createPostElement));
+    return posts.length;
+  }
+
+  #renderTable(variables: readonly string[], { rows, provisionalRows }: MergedRows): void {
+    const visibleRows = rows.slice(0, this.#visibleCount);
+    const table = createTable(
+      variables.map((name) => `?${name}`),
+      visibleRows.map((row) => listTerms(row, variables).map(createTermCell)),
+    );
+    const rowElements = table.querySelectorAll("tbody tr");
+    visibleRows.forEach((row, index) => rowElements[index]?.classList.toggle("provisional", provisionalRows.has(row)));
+    patchChildren(this.#container, [table]);
   }
 }
 

@@ -1,6 +1,7 @@
-import type { EndEvent, LtqError, QueryEvent } from "@ltq/client";
+import type { EndEvent, QueryEvent } from "@ltq/client";
 import { createBadge, createButton, createDefinitions, createElement, getElement } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import { formatCount, formatSeconds } from "./format.js";
+import { MAX_ROW_COUNT, type RunState } from "./query-run.js";
 import { TraversalChart, type Sample } from "./traversal-chart.js";
 
 /** Shows a query's state, statistics and chart and, at its end, the label with its reasons. */
@@ -13,42 +14,52 @@ export class TraversalView {
   #startMs = 0;
   #firstRowMs: number | undefined;
   #rowCount = 0;
+  #isAsk = false;
+  #latestSample: Sample = { elapsedMs: 0, counts: {} };
 
   constructor(onSelectReason: (reason: string) => void) {
     this.#onSelectReason = onSelectReason;
-    this.resetView("Idle");
+    this.resetView();
+    this.#setLabel(createBadge("neutral", "Idle"));
   }
 
-  resetView(state: string): void {
+  resetView(): void {
     this.#startMs = performance.now();
     this.#firstRowMs = undefined;
     this.#rowCount = 0;
     this.#chart.clearSamples();
     this.#explanation.replaceChildren();
     this.#renderStatistics({ elapsedMs: 0, counts: {} });
-    this.#setLabel(createBadge("neutral", state));
   }
 
   showEvent(event: QueryEvent): void {
     const elapsedMs = performance.now() - this.#startMs;
-    if (event.type === "row") {
+    if (event.type === "accepted") {
+      this.#isAsk = event.form === "ask";
+    } else if (event.type === "row") {
       this.#firstRowMs ??= elapsedMs;
       this.#rowCount++;
     } else if (event.type === "progress") {
       this.#addSample({ elapsedMs, counts: { ...event.counts, pending: event.documentsPending } });
-      this.#setLabel(createBadge("neutral", "Running"));
     } else if (event.type === "end") {
       this.#addSample({ elapsedMs, counts: event.counts });
       this.#explainEnd(event);
     }
   }
 
-  showRetry(cause: LtqError): void {
-    this.#setLabel(createBadge("warning", cause.code === "busy" ? "Busy, retrying" : "Reconnecting"));
+  showState(state: RunState): void {
+    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", state));
   }
 
-  showFailure(): void {
-    this.#setLabel(createBadge("danger", "Failed"));
+  /** Labels a stream that stopped without an `end` event. */
+  showInterruption(cause: "withdrawn" | "truncated" | "failed"): void {
+    this.#renderStatistics({ ...this.#latestSample, elapsedMs: performance.now() - this.#startMs });
+    if (cause === "truncated") {
+      this.#setLabel(createBadge("warning", "Truncated"));
+      this.#explanation.textContent = `The console cancels a query after ${formatCount(MAX_ROW_COUNT, "row")}. Add a LIMIT, or run it with “ltq query”.`;
+    } else {
+      this.#setLabel(cause === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
+    }
   }
 
   /** The label is a live region: a screen reader announces every replacement. */
@@ -62,6 +73,7 @@ export class TraversalView {
   }
 
   #renderStatistics({ elapsedMs, counts }: Sample): void {
+    this.#latestSample = { elapsedMs, counts };
     this.#statistics.replaceChildren(
       ...createDefinitions({
         Rows: this.#rowCount.toLocaleString(),
@@ -72,12 +84,19 @@ export class TraversalView {
     );
   }
 
+  /** Returns the label and its summary. Documents that a satisfied LIMIT or ASK did not need are no loss. */
+  #describeEnd({ status, reasons }: EndEvent): [HTMLElement, string] {
+    if (status === "complete") {
+      return [createBadge("success", "Complete"), "No reachable document failed or was skipped."];
+    }
+    if (!isLimitOnlyReason(reasons)) return [createBadge("warning", "Partial"), "Documents failed or were skipped:"];
+    const label = createBadge("success", this.#isAsk ? "Match found" : "Limit reached");
+    return [label, "The answer did not need the remaining documents:"];
+  }
+
   #explainEnd(end: EndEvent): void {
-    const isComplete = end.status === "complete";
-    this.#setLabel(isComplete ? createBadge("success", "Complete") : createBadge("warning", "Partial"));
-    const summary = isComplete
-      ? "No reachable document failed or was skipped."
-      : "Partial, because documents failed or were skipped:";
+    const [label, summary] = this.#describeEnd(end);
+    this.#setLabel(label);
     const reasonButtons = Object.entries(end.reasons).map(([reason, count]) =>
       createButton(`${reason} ${count.toLocaleString()}`, () => this.#onSelectReason(reason)),
     );
@@ -87,9 +106,16 @@ export class TraversalView {
       createElement("p", "inline-list", summary, ...reasonButtons),
       ...end.unreadSeeds.map((seed) => createNote("Seed not read: ", seed)),
       ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern)),
-      ...(end.incompletePatterns ?? []).map(({ pattern, documentCount }) =>
-        createNote(`Unread documents (${documentCount.toLocaleString()}) may hide matches of: `, pattern),
-      ),
     );
+    if (!end.incompletePatterns?.length || isLimitOnlyReason(end.reasons)) return;
+    const notes = end.incompletePatterns.map(({ pattern, documentCount }) =>
+      createNote(`${formatCount(documentCount, "document")}: `, pattern),
+    );
+    const title = `Unread documents may hide matches of ${formatCount(notes.length, "pattern")}`;
+    this.#explanation.append(createElement("details", "", createElement("summary", "muted", title), ...notes));
   }
+}
+
+function isLimitOnlyReason(reasons: EndEvent["reasons"]): boolean {
+  return Object.keys(reasons).join() === "limit_reached";
 }

@@ -1,7 +1,7 @@
 import { createElement, type Content } from "./dom.js";
 
-const ROW_HEIGHT_PX = 28;
-const VISIBLE_ROW_COUNT = 12;
+const ROW_HEIGHT_PX = 36;
+const VISIBLE_ROW_COUNT = 10;
 /** Below every browser's limit on the height of an element. A longer list scrolls proportionally faster. */
 const MAX_CONTENT_HEIGHT_PX = 8_000_000;
 
@@ -23,19 +23,27 @@ export class VirtualList<T> {
     viewport.append(this.#content);
     viewport.style.maxHeight = `${VISIBLE_ROW_COUNT * ROW_HEIGHT_PX}px`;
     viewport.addEventListener("keydown", (event) => this.#handleKey(event));
+    // A hidden element ignores scrollTop, so it is set again when the list appears.
+    new ResizeObserver(() => this.scrollToIndex(this.#firstIndex)).observe(viewport);
     viewport.addEventListener("scroll", () => {
+      if (viewport.clientHeight === 0) return;
       this.#firstIndex = Math.round(viewport.scrollTop / this.#getScrollPixelsPerRow());
       this.#renderRows();
     });
   }
 
-  setItems(items: readonly T[]): void {
+  /** Keeps the scroll position. `selectedIndex` is -1 for no selection. */
+  setItems(items: readonly T[], selectedIndex: number): void {
     this.#items = items;
-    this.#firstIndex = 0;
-    this.#selectedIndex = -1;
+    this.#selectedIndex = selectedIndex;
     this.#viewport.hidden = items.length === 0;
     this.#content.style.height = `${this.#getContentHeight()}px`;
-    this.#viewport.scrollTop = 0;
+    this.scrollToIndex(this.#firstIndex);
+  }
+
+  scrollToIndex(firstIndex: number): void {
+    this.#firstIndex = Math.max(0, Math.min(firstIndex, this.#items.length - VISIBLE_ROW_COUNT));
+    this.#viewport.scrollTop = this.#firstIndex * this.#getScrollPixelsPerRow();
     this.#renderRows();
   }
 
@@ -67,9 +75,7 @@ export class VirtualList<T> {
 
   #selectIndex(index: number): void {
     this.#selectedIndex = index;
-    this.#firstIndex = clampValue(this.#firstIndex, index - VISIBLE_ROW_COUNT + 1, index);
-    this.#viewport.scrollTop = this.#firstIndex * this.#getScrollPixelsPerRow();
-    this.#renderRows();
+    this.scrollToIndex(clampValue(this.#firstIndex, index - VISIBLE_ROW_COUNT + 1, index));
     const item = this.#items[index];
     if (item !== undefined) this.#onSelect(item);
   }

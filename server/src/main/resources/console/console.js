@@ -580,7 +580,19 @@ function createTable(headings, rows) {
   const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   const head = createElement("thead", "", createRow("th", headings));
   const body = createElement("tbody", "", ...rows.map((cells) => createRow("td", cells)));
-  return createElement("div", "table-viewport", createElement("table", "", head, body));
+  const viewport = createElement("div", "table-viewport", createElement("table", "", head, body));
+  return Object.assign(viewport, { tabIndex: 0 });
+}
+function patchChildren(parent, children) {
+  const oldChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (!oldChild) parent.appendChild(child);
+    else if (oldChild.isEqualNode(child)) return;
+    else if (oldChild.cloneNode().isEqualNode(child.cloneNode())) patchChildren(oldChild, [...child.childNodes]);
+    else oldChild.replaceWith(child);
+  });
+  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
 }
 
 // console/src/format.ts
@@ -596,19 +608,22 @@ function formatError(error) {
 
 // console/src/cluster-view.ts
 var POLL_INTERVAL_MS2 = 2e3;
+var MAX_STATUS_AGE_MS = 2 * POLL_INTERVAL_MS2;
 var ClusterView = class {
   #note = getElement("cluster-note", HTMLElement);
   #container = getElement("cluster-status", HTMLElement);
+  #tokenInput = getElement("operator-token", HTMLInputElement);
   #client;
   #controller;
   #pollTimer;
+  #staleTimer;
+  #updateTime;
   /** While the operator token is empty, `getUserToken` supplies the token. */
   constructor(server2, getUserToken) {
-    const tokenInput = getElement("operator-token", HTMLInputElement);
     this.#client = new LtqClient({
       servers: [server2],
-      getToken: () => tokenInput.value || getUserToken(),
-      responseTimeoutMs: 15e3,
+      getToken: () => this.#tokenInput.value || getUserToken(),
+      responseTimeoutMs: 5e3,
       retryTimeoutMs: 0
     });
     getElement("operator-form", HTMLFormElement).addEventListener("submit", (event) => {
@@ -619,23 +634,44 @@ var ClusterView = class {
   setPolling(isEnabled) {
     this.#controller?.abort();
     clearTimeout(this.#pollTimer);
-    this.#container.replaceChildren();
+    this.#clearStatus("Loading the status…");
     if (!isEnabled) return;
     this.#controller = new AbortController();
     void this.#pollStatus(this.#controller.signal);
   }
   async #pollStatus(signal) {
     try {
-      this.#container.replaceChildren(...createCards(await this.#client.getClusterStatus({ signal })));
-      this.#note.textContent = "";
+      this.#showStatus(await this.#client.getClusterStatus({ signal }));
     } catch (error) {
       if (signal.aborted) return;
-      this.#container.replaceChildren();
-      const isRefused = error instanceof LtqError && ["forbidden", "invalid_token"].includes(error.code);
-      this.#note.textContent = isRefused ? `For operators only: ${error.message}` : formatError(error);
-      if (isRefused) return;
+      if (error instanceof LtqError && ["forbidden", "invalid_token"].includes(error.code)) {
+        const cause = this.#tokenInput.value ? formatError(error) : "";
+        this.#clearStatus(`For operators only: paste an operator's token into “Operator token”. ${cause}`);
+        return;
+      }
+      this.#markStale(formatError(error));
     }
     this.#pollTimer = window.setTimeout(() => void this.#pollStatus(signal), POLL_INTERVAL_MS2);
+  }
+  #showStatus(status) {
+    patchChildren(this.#container, createCards(status));
+    this.#container.classList.remove("stale");
+    this.#note.textContent = "";
+    this.#updateTime = /* @__PURE__ */ new Date();
+    clearTimeout(this.#staleTimer);
+    this.#staleTimer = window.setTimeout(() => this.#markStale("The node does not respond."), MAX_STATUS_AGE_MS);
+  }
+  #markStale(cause) {
+    this.#container.classList.add("stale");
+    const prefix = this.#updateTime ? `Stale: this status is from ${this.#updateTime.toLocaleTimeString()}. ` : "";
+    this.#note.textContent = prefix + cause;
+  }
+  #clearStatus(note) {
+    clearTimeout(this.#staleTimer);
+    this.#updateTime = void 0;
+    this.#container.replaceChildren();
+    this.#container.classList.remove("stale");
+    this.#note.textContent = note;
   }
 };
 function createCards(status) {
@@ -650,7 +686,10 @@ function createCards(status) {
   return [
     createCard(
       "Nodes",
-      createTable(nodeHeadings, status.nodes.map(createNodeCells)),
+      createTable(nodeHeadings, [
+        ...status.nodes.map(createNodeCells),
+        ...(status.downNodes ?? []).map(createDownNodeCells)
+      ]),
       createElement("p", "muted", replication)
     ),
     createCard(
@@ -667,6 +706,9 @@ function createNodeCells({ id, url, safeToStop, load }) {
     createMeter("Admission pressure", load.pressure)
   ] : [createBadge("danger", "no response"), "–", "–", "–"];
   return [id, url, ...loadCells, safeToStop ? createBadge("success", "yes") : createBadge("danger", "no")];
+}
+function createDownNodeCells({ id, url, since }) {
+  return [id, url, createBadge("danger", `down since ${new Date(since).toLocaleTimeString()}`), "–", "–", "–", "–"];
 }
 function createMeter(label, fraction) {
   const meter = Object.assign(createElement("meter", ""), {
@@ -742,21 +784,110 @@ function findWebId(token) {
   }
 }
 
+// console/src/query-editor.ts
+var QueryEditor = class {
+  #textArea = getElement("query", HTMLTextAreaElement);
+  #gutter = getElement("line-numbers", HTMLElement);
+  constructor() {
+    this.#textArea.addEventListener("scroll", () => this.#gutter.scrollTop = this.#textArea.scrollTop);
+  }
+  renderLineNumbers(errorLine) {
+    const labels = this.#textArea.value.split("\n").map((_, index) => `${index + 1}
+`);
+    const errorIndex = errorLine ? errorLine - 1 : labels.length;
+    this.#gutter.replaceChildren(
+      labels.slice(0, errorIndex).join(""),
+      createElement("mark", "", labels[errorIndex] ?? ""),
+      labels.slice(errorIndex + 1).join("")
+    );
+  }
+  /** Moves the caret to `line` and `column`, which count from 1, and scrolls to it. */
+  markError(line, column) {
+    const lines = this.#textArea.value.split("\n");
+    const index = lines.slice(0, line - 1).reduce((sum, text) => sum + text.length + 1, column - 1);
+    this.renderLineNumbers(line);
+    this.#textArea.blur();
+    this.#textArea.setSelectionRange(index, index);
+    this.#textArea.focus();
+  }
+};
+
+// console/src/query-history.ts
+var HISTORY_KEY = "ltq.history";
+var DRAFT_KEY = "ltq.draft";
+var MAX_ENTRY_COUNT = 30;
+var MAX_LABEL_LENGTH = 90;
+var QueryHistory = class {
+  #select = getElement("history", HTMLSelectElement);
+  #entries = [];
+  constructor(onSelect) {
+    this.#select.addEventListener("change", () => {
+      const draft = this.#entries[this.#select.selectedIndex - 1];
+      if (draft) onSelect(draft);
+      else writeDrafts("localStorage", HISTORY_KEY, []);
+      this.#loadEntries();
+    });
+    window.addEventListener("storage", () => this.#loadEntries());
+    this.#loadEntries();
+  }
+  addEntry(draft) {
+    const others = this.#entries.filter((entry) => JSON.stringify(entry) !== JSON.stringify(draft));
+    writeDrafts("localStorage", HISTORY_KEY, [draft, ...others].slice(0, MAX_ENTRY_COUNT));
+    this.#loadEntries();
+  }
+  saveDraft(draft) {
+    writeDrafts("sessionStorage", DRAFT_KEY, [draft]);
+  }
+  loadDraft() {
+    return readDrafts("sessionStorage", DRAFT_KEY)[0];
+  }
+  #loadEntries() {
+    this.#entries = readDrafts("localStorage", HISTORY_KEY);
+    const labels = ["History…", ...this.#entries.map(formatLabel), "Clear history"];
+    this.#select.replaceChildren(...labels.map((label) => new Option(label)));
+    this.#select.disabled = this.#entries.length === 0;
+  }
+};
+function formatLabel({ query = "" }) {
+  return query.replace(/PREFIX\s+\S*:\s*<[^>]*>/gi, "").replace(/\s+/g, " ").trim().slice(0, MAX_LABEL_LENGTH);
+}
+function readDrafts(storage, key) {
+  try {
+    return JSON.parse(window[storage].getItem(key) ?? "[]");
+  } catch {
+    return [];
+  }
+}
+function writeDrafts(storage, key, drafts) {
+  try {
+    window[storage].setItem(key, JSON.stringify(drafts));
+  } catch {
+    if (drafts.length > 1) writeDrafts(storage, key, drafts.slice(0, -1));
+  }
+}
+
 // console/src/query-form.ts
 var QueryForm = class {
   #form = getElement("query-form", HTMLFormElement);
-  #editor = getElement("query", HTMLTextAreaElement);
+  #editor = new QueryEditor();
+  #history = new QueryHistory((draft) => this.#replaceDraft(draft));
+  #fields = [...this.#form.querySelectorAll("[name]")];
+  #resetButton = getElement("reset-options", HTMLButtonElement);
   #tokenInput = getElement("token", HTMLInputElement);
-  #ruleSelect = getElement("rule", HTMLSelectElement);
   #exampleSelect = getElement("examples", HTMLSelectElement);
+  /** The text of the last example, which the history need not keep. */
+  #exampleQuery = "";
   constructor(onSubmit) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
-    this.#ruleSelect.addEventListener("change", () => this.#setRule(this.#ruleSelect.value));
-    this.#tokenInput.addEventListener("input", () => this.#loadExample());
-    this.#editor.addEventListener("input", () => this.#exampleSelect.value = "");
+    this.#tokenInput.addEventListener("input", () => this.#loadExample(this.#readDraft().rule ?? ""));
+    getElement("query", HTMLElement).addEventListener("input", () => this.#exampleSelect.value = "");
+    for (const field of this.#fields) field.addEventListener("input", () => this.#handleChange());
+    this.#resetButton.addEventListener("click", () => this.#writeDraft({ query: this.#readDraft().query }));
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
+      this.#tokenInput.ariaInvalid = null;
+      this.#history.addEntry(this.#readDraft());
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {
@@ -767,24 +898,62 @@ var QueryForm = class {
     const options = getElement("options", HTMLDetailsElement);
     options.addEventListener("invalid", () => options.open = true, { capture: true });
     window.addEventListener("hashchange", () => this.#consumeFragment());
-    this.#exampleSelect.selectedIndex = 1;
+    const draft = this.#history.loadDraft();
+    if (draft?.query) this.#writeDraft(draft);
+    else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
     this.#consumeFragment();
   }
   getToken() {
     return this.#tokenInput.value.trim().replace(/^Bearer\s+/i, "");
   }
-  /** The rule stays in effect while the options are collapsed, so their summary names it. */
-  #setRule(rule) {
-    this.#ruleSelect.value = rule;
-    this.#ruleSelect.selectedIndex = Math.max(0, this.#ruleSelect.selectedIndex);
-    getElement("rule-note", HTMLElement).textContent = this.#ruleSelect.value && `(rule ${this.#ruleSelect.value})`;
+  submitForm() {
+    this.#form.requestSubmit();
   }
-  #loadExample() {
+  /** Returns the message for the `error` of `request`, and moves the focus to its cause if that is in the form. */
+  diagnoseError(error, request) {
+    if (!(error instanceof LtqError)) return formatError(error);
+    if (error.code === "invalid_token") {
+      this.#tokenInput.ariaInvalid = "true";
+      this.#tokenInput.focus();
+      return this.getToken() ? `Replace the value of “Access token”. ${formatError(error)}` : "This cluster requires a token. Paste your JWT into “Access token”.";
+    }
+    const position = /^line (\d+), column (\d+):/.exec(error.message);
+    if (position && request.query === this.#readDraft().query) {
+      this.#editor.markError(Number(position[1]), Number(position[2]));
+    }
+    return formatError(error);
+  }
+  #readDraft() {
+    return Object.fromEntries(this.#fields.filter(({ value }) => value.trim()).map(({ name, value }) => [name, value]));
+  }
+  #writeDraft(draft) {
+    for (const field of this.#fields) field.value = draft[field.name] ?? "";
+    this.#handleChange();
+  }
+  /** Moves the user's own query to the history first. */
+  #replaceDraft(draft, exampleTitle = "") {
+    const previousDraft = this.#readDraft();
+    if (previousDraft.query && previousDraft.query !== this.#exampleQuery) this.#history.addEntry(previousDraft);
+    this.#exampleSelect.value = exampleTitle;
+    this.#writeDraft(draft);
+  }
+  /** Options stay in effect while they are collapsed, so their summary names them. */
+  #handleChange() {
+    const { query, ...options } = this.#readDraft();
+    const labels = Object.entries(options).map(
+      ([name, value = ""]) => /^\w+$/.test(value) ? `${name} ${value}` : name
+    );
+    getElement("options-note", HTMLElement).textContent = labels.length > 0 ? `(${labels.join(", ")})` : "";
+    this.#resetButton.hidden = labels.length === 0;
+    this.#editor.renderLineNumbers();
+    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options });
+  }
+  #loadExample(rule = EXAMPLE_RULE) {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
     if (!query) return;
-    this.#editor.value = query;
-    this.#setRule(EXAMPLE_RULE);
+    this.#replaceDraft({ ...this.#readDraft(), query, rule }, this.#exampleSelect.value);
+    this.#exampleQuery = query;
   }
   /** A link only fills in the form: it never runs a query with the user's token. */
   #consumeFragment() {
@@ -793,17 +962,13 @@ var QueryForm = class {
     history.replaceState(null, "", location.pathname + location.search);
     this.#tokenInput.value = parameters.get("token") ?? this.#tokenInput.value;
     const query = parameters.get("query");
-    if (query) {
-      this.#editor.value = query;
-      this.#setRule(parameters.get("rule") ?? "");
-      this.#exampleSelect.value = "";
-    }
-    this.#loadExample();
+    if (query) this.#replaceDraft({ query, rule: parameters.get("rule") ?? "" });
+    else this.#loadExample();
     getElement("run", HTMLButtonElement).focus();
   }
   #createRequest() {
-    const fields = new FormData(this.#form);
-    const readText = (name) => fields.get(name).trim() || void 0;
+    const draft = this.#readDraft();
+    const readText = (name) => draft[name]?.trim();
     const readNumber = (name) => readText(name) ? Number(readText(name)) : void 0;
     const readList = (name) => readText(name)?.split(/\s+/);
     const reachability = {
@@ -812,7 +977,8 @@ var QueryForm = class {
       within: readList("within")
     };
     return {
-      query: this.#editor.value,
+      query: draft.query ?? "",
+      required: readText("required"),
       seeds: readList("seeds"),
       reachability: Object.values(reachability).some(Boolean) ? reachability : void 0,
       maxDocuments: readNumber("maxDocuments"),
@@ -823,9 +989,63 @@ var QueryForm = class {
   }
 };
 
+// console/src/error-notice.ts
+function createErrorNotice(message, queryId, onRetry) {
+  const text = createElement("div", "", createElement("p", "", message));
+  if (queryId) text.append(createElement("p", "muted", "Query ", createElement("code", "", queryId)));
+  return createElement("div", "error", text, createButton("Retry", onRetry));
+}
+
+// console/src/detail-loader.ts
+var DetailLoader = class {
+  #name;
+  #status;
+  #fetchDetail;
+  #showDetail;
+  #controller = new AbortController();
+  constructor(name, fetchDetail, showDetail) {
+    this.#name = name;
+    this.#status = getElement(`${name}-status`, HTMLElement);
+    this.#fetchDetail = fetchDetail;
+    this.#showDetail = showDetail;
+  }
+  showPlaceholder(text) {
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    this.#status.textContent = text;
+  }
+  async loadDetail(queryId) {
+    this.showPlaceholder(`Loading the ${this.#name}…`);
+    const { signal } = this.#controller;
+    const onRetry = (cause) => this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`;
+    try {
+      this.#showDetail(await this.#fetchDetail(queryId, { signal, onRetry }));
+      this.#status.replaceChildren();
+    } catch (error) {
+      if (signal.aborted) return;
+      const message = `The ${this.#name} was not loaded. ${formatError(error)}`;
+      this.#status.replaceChildren(createErrorNotice(message, queryId, () => void this.loadDetail(queryId)));
+    }
+  }
+};
+
+// console/src/url-filter.ts
+var WEB_ID = /^((https?:\/\/[^#]+?\/)(?:profile\/)?[^/#]*)#/;
+function parseUrlFilter(input) {
+  const [, profileUrl, podUrl] = WEB_ID.exec(input.trim()) ?? [];
+  if (podUrl) {
+    return {
+      description: `, in ${podUrl} or linked from the profile`,
+      matchesEntry: (entry) => entry.url.startsWith(podUrl) || entry.discoveredFrom === profileUrl
+    };
+  }
+  const substring = input.trim().replace(/#.*/, "").toLowerCase();
+  return { description: "", matchesEntry: (entry) => entry.url.toLowerCase().includes(substring) };
+}
+
 // console/src/virtual-list.ts
-var ROW_HEIGHT_PX = 28;
-var VISIBLE_ROW_COUNT = 12;
+var ROW_HEIGHT_PX = 36;
+var VISIBLE_ROW_COUNT = 10;
 var MAX_CONTENT_HEIGHT_PX = 8e6;
 var VirtualList = class {
   #viewport;
@@ -843,18 +1063,24 @@ var VirtualList = class {
     viewport.append(this.#content);
     viewport.style.maxHeight = `${VISIBLE_ROW_COUNT * ROW_HEIGHT_PX}px`;
     viewport.addEventListener("keydown", (event) => this.#handleKey(event));
+    new ResizeObserver(() => this.scrollToIndex(this.#firstIndex)).observe(viewport);
     viewport.addEventListener("scroll", () => {
+      if (viewport.clientHeight === 0) return;
       this.#firstIndex = Math.round(viewport.scrollTop / this.#getScrollPixelsPerRow());
       this.#renderRows();
     });
   }
-  setItems(items) {
+  /** Keeps the scroll position. `selectedIndex` is -1 for no selection. */
+  setItems(items, selectedIndex) {
     this.#items = items;
-    this.#firstIndex = 0;
-    this.#selectedIndex = -1;
+    this.#selectedIndex = selectedIndex;
     this.#viewport.hidden = items.length === 0;
     this.#content.style.height = `${this.#getContentHeight()}px`;
-    this.#viewport.scrollTop = 0;
+    this.scrollToIndex(this.#firstIndex);
+  }
+  scrollToIndex(firstIndex) {
+    this.#firstIndex = Math.max(0, Math.min(firstIndex, this.#items.length - VISIBLE_ROW_COUNT));
+    this.#viewport.scrollTop = this.#firstIndex * this.#getScrollPixelsPerRow();
     this.#renderRows();
   }
   #getContentHeight() {
@@ -880,9 +1106,7 @@ var VirtualList = class {
   }
   #selectIndex(index) {
     this.#selectedIndex = index;
-    this.#firstIndex = clampValue(this.#firstIndex, index - VISIBLE_ROW_COUNT + 1, index);
-    this.#viewport.scrollTop = this.#firstIndex * this.#getScrollPixelsPerRow();
-    this.#renderRows();
+    this.scrollToIndex(clampValue(this.#firstIndex, index - VISIBLE_ROW_COUNT + 1, index));
     const item = this.#items[index];
     if (item !== void 0) this.#onSelect(item);
   }
@@ -917,31 +1141,41 @@ var ManifestView = class {
   #reasonFilter = getElement("reason-filter", HTMLSelectElement);
   #note = getElement("manifest-note", HTMLElement);
   #details = getElement("entry-details", HTMLElement);
-  #list = new VirtualList(
-    getElement("manifest-list", HTMLElement),
-    createCells,
-    (entry) => this.#showEntry(entry)
-  );
+  #list = new VirtualList(getElement("manifest-list", HTMLElement), createCells, (entry) => {
+    this.#showEntry(entry);
+    this.#details.scrollIntoView({ block: "nearest" });
+  });
+  #clearButton = getElement("clear-filters", HTMLButtonElement);
+  #selectedUrl;
   #entriesByUrl;
   constructor() {
     getElement("manifest-filters", HTMLElement).addEventListener("input", () => this.#applyFilters());
+    this.#clearButton.addEventListener("click", () => {
+      this.#outcomeFilter.value = this.#reasonFilter.value = "";
+      this.#applyFilters();
+      this.#urlFilter.focus();
+    });
     this.resetView();
   }
   resetView() {
     this.#entriesByUrl = void 0;
     this.#urlFilter.value = "";
-    this.#note.textContent = "The manifest is loaded when a query ends.";
-    this.#list.setItems([]);
-    this.#details.replaceChildren();
+    this.#selectedUrl = void 0;
     this.setFilterOptions({}, {});
+    this.#applyFilters();
+  }
+  hasEntries() {
+    return this.#entriesByUrl !== void 0;
   }
   setFilterOptions(outcomeCounts, reasonCounts) {
-    this.#outcomeFilter.replaceChildren(new Option("All outcomes", ""), ...createOptions(outcomeCounts));
-    this.#reasonFilter.replaceChildren(new Option("All reasons", ""), ...createOptions(reasonCounts));
+    replaceOptions(this.#outcomeFilter, "All outcomes", outcomeCounts);
+    replaceOptions(this.#reasonFilter, "All reasons", reasonCounts);
   }
+  /** Keeps the filters, scroll position and selection. Sorting by URL gives each run of a query the same order. */
   setEntries(entries) {
-    this.#entriesByUrl = new Map(entries.map((entry) => [entry.url, entry]));
-    this.#applyFilters();
+    const sortedEntries = entries.toSorted((first, second) => first.url < second.url ? -1 : 1);
+    this.#entriesByUrl = new Map(sortedEntries.map((entry) => [entry.url, entry]));
+    this.#renderMatches();
   }
   /** Opens the manifest with only the entries that have `reason`. */
   showReason(reason) {
@@ -953,18 +1187,31 @@ var ManifestView = class {
     this.#applyFilters();
   }
   #applyFilters() {
-    if (!this.#entriesByUrl) return;
-    const urlText = this.#urlFilter.value.trim().replace(/#.*/, "").toLowerCase();
+    this.#renderMatches();
+    this.#list.scrollToIndex(0);
+  }
+  #renderMatches() {
+    const entries = [...this.#entriesByUrl?.values() ?? []];
+    const { description, matchesEntry } = parseUrlFilter(this.#urlFilter.value);
+    const urlMatches = entries.filter(matchesEntry);
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
-    const matches = [...this.#entriesByUrl.values()].filter(
-      (entry) => (!outcome || entry.outcome === outcome) && (!reason || "reason" in entry && entry.reason === reason) && entry.url.toLowerCase().includes(urlText)
+    const matches = urlMatches.filter(
+      (entry) => (!outcome || entry.outcome === outcome) && (!reason || "reason" in entry && entry.reason === reason)
     );
-    this.#note.textContent = `${matches.length.toLocaleString()} of ${formatCount(this.#entriesByUrl.size, "document")}`;
-    this.#list.setItems(matches);
-    this.#details.replaceChildren();
+    const hiddenCount = urlMatches.length - matches.length;
+    const countText = `${matches.length.toLocaleString()} of ${formatCount(entries.length, "document")}`;
+    this.#note.textContent = this.hasEntries() ? countText + description : "";
+    this.#clearButton.hidden = hiddenCount === 0;
+    this.#clearButton.textContent = `Show ${hiddenCount.toLocaleString()} more, hidden by the filter ${`${outcome} ${reason}`.trim()}`;
+    const selectedIndex = matches.findIndex((entry) => entry.url === this.#selectedUrl);
+    const selectedEntry = matches[selectedIndex];
+    this.#list.setItems(matches, selectedIndex);
+    if (selectedEntry) this.#showEntry(selectedEntry);
+    else this.#details.replaceChildren();
   }
   #showEntry(entry) {
+    this.#selectedUrl = entry.url;
     const chain = this.#traceDiscovery(entry);
     const steps = chain.map(
       (step) => createElement(
@@ -995,13 +1242,20 @@ var ManifestView = class {
     return chain.reverse();
   }
 };
-function createOptions(counts) {
-  return Object.entries(counts).filter(([, count]) => count > 0).map(([name, count]) => new Option(`${name} (${count.toLocaleString()})`, name));
+function replaceOptions(select, defaultLabel, counts) {
+  const options = Object.entries(counts).filter(([, count]) => count > 0).map(([name, count]) => new Option(`${name} (${count.toLocaleString()})`, name, false, name === select.value));
+  select.replaceChildren(new Option(defaultLabel, ""), ...options);
 }
 function createCells(entry) {
+  const origin = /^\w+:\/\/[^/]*/.exec(entry.url)?.[0] ?? "";
   return [
     createElement("span", `swatch ${entry.outcome}`, entry.outcome),
-    createElement("code", "", entry.url),
+    createElement(
+      "code",
+      "",
+      createElement("span", "muted", origin),
+      createElement("span", "", createIsolatedText(entry.url.slice(origin.length)))
+    ),
     createElement("span", "muted", summarizeEntry(entry))
   ];
 }
@@ -1011,27 +1265,192 @@ function summarizeEntry(entry) {
   return "access" in entry ? entry.access : "";
 }
 
+// console/src/plan-view.ts
+function showPlan(status) {
+  const text = status ? `Query: ${status.id}
+Node: ${status.node ?? "unknown"}
+${status.explanation ?? ""}` : "";
+  const parts = text.split(/^(\w[\w ]*:)/m);
+  patchChildren(
+    getElement("plan", HTMLElement),
+    parts.map((part, index) => index % 2 === 1 ? createElement("b", "", part) : new Text(part))
+  );
+}
+
+// console/src/query-run.ts
+var MAX_ROW_COUNT = 1e5;
+var MAX_TASK_DURATION_MS = 30;
+var QueryRun = class {
+  request;
+  #client;
+  #stream;
+  #controller = new AbortController();
+  #listener;
+  #isCancelling = false;
+  constructor(client, request, listener) {
+    this.request = request;
+    this.#client = client;
+    this.#listener = listener;
+    const { signal } = this.#controller;
+    this.#stream = client.streamQuery(request, { signal, onRetry: (cause) => this.#handleRetry(cause) });
+  }
+  get id() {
+    return this.#stream.id;
+  }
+  get isCancellable() {
+    return this.#listener !== void 0 && !this.#isCancelling;
+  }
+  /** Submits the request. The listener is not called after the returned promise has resolved. */
+  async readEvents() {
+    let yieldAtMs = 0;
+    try {
+      for await (const event of this.#stream) {
+        if (event.type === "accepted" && this.#isCancelling) void this.#sendCancellation();
+        if (!this.#listener) return { type: "withdrawn" };
+        this.#reportState("Running");
+        this.#listener.onEvent(event, this.#stream);
+        if (event.type === "row" && event.offset + 1 === MAX_ROW_COUNT) {
+          await this.cancelQuery();
+          return { type: "truncated" };
+        }
+        if (event.type === "row" && performance.now() > yieldAtMs) {
+          await yieldToBrowser();
+          yieldAtMs = performance.now() + MAX_TASK_DURATION_MS;
+        }
+      }
+      return { type: "ended" };
+    } catch (error) {
+      return this.#controller.signal.aborted ? { type: "withdrawn" } : { type: "failed", error };
+    } finally {
+      this.#listener = void 0;
+    }
+  }
+  /** An accepted query ends as partial through its stream. */
+  async cancelQuery() {
+    if (!this.isCancellable) return;
+    this.#isCancelling = true;
+    this.#reportState("Cancelling");
+    await this.#sendCancellation();
+  }
+  /** Cancels the query without reporting its remaining events. */
+  abandonQuery() {
+    void this.cancelQuery();
+    this.#listener = void 0;
+  }
+  async #sendCancellation() {
+    try {
+      if (this.id) await this.#client.cancelQuery(this.id);
+    } catch (error) {
+      this.#isCancelling = false;
+      this.#listener?.onCancellationFailure(error);
+    }
+  }
+  #handleRetry(cause) {
+    if (this.#isCancelling && !this.id) this.#controller.abort();
+    else this.#reportState(cause.code === "busy" ? "Busy, retrying" : "Reconnecting");
+  }
+  #reportState(state) {
+    this.#listener?.onState(this.#isCancelling ? "Cancelling" : state);
+  }
+};
+function yieldToBrowser() {
+  return new Promise((resolve) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = resolve;
+    port2.postMessage(void 0);
+  });
+}
+
+// console/src/answer.ts
+var FORMULA_START = /^(?![+-][\d.]+([eE][+-]?\d+)?$)\s*[-=+@\uFF0D\uFF1D\uFF0B\uFF20]/;
+function listTerms(row, variables) {
+  return variables.map((name) => Object.hasOwn(row, name) ? row[name] : void 0);
+}
+function formatCsv({ form: form2, variables, rows }) {
+  const records = form2 === "ask" ? [["_askResult"], [String(rows.length > 0)]] : [variables, ...rows.map((row) => listTerms(row, variables).map(formatCsvField))];
+  return records.map((fields) => `${fields.join(",")}\r
+`).join("");
+}
+function formatJson({ form: form2, variables, rows, isComplete }) {
+  const body = form2 === "ask" ? { head: {}, boolean: rows.length > 0 } : { head: { vars: variables }, results: { bindings: rows } };
+  return `${JSON.stringify({ ltqStatus: isComplete ? void 0 : "partial", ...body })}
+`;
+}
+function formatCsvField(term) {
+  if (!term) return "";
+  const value = term.type === "bnode" ? `_:${term.value}` : term.value;
+  return `"${FORMULA_START.test(value) ? "'" : ""}${value.replaceAll('"', '""')}"`;
+}
+
+// console/src/export-controls.ts
+var FORMATS = {
+  // Without a byte order mark, Excel does not read a CSV file as UTF-8.
+  csv: { mediaType: "text/csv", filePrefix: "\uFEFF", formatAnswer: formatCsv },
+  json: { mediaType: "application/sparql-results+json", filePrefix: "", formatAnswer: formatJson }
+};
+var ExportControls = class {
+  #controls = getElement("export", HTMLElement);
+  #formatSelect = getElement("export-format", HTMLSelectElement);
+  #note = getElement("export-note", HTMLElement);
+  #answer;
+  #downloadUrl = "";
+  constructor() {
+    const copyButton = getElement("copy", HTMLButtonElement);
+    copyButton.hidden = !window.isSecureContext;
+    copyButton.addEventListener("click", () => void this.#copyAnswer());
+    getElement("download", HTMLButtonElement).addEventListener("click", () => this.#downloadAnswer());
+  }
+  setAnswer(answer) {
+    this.#answer = answer;
+    this.#controls.hidden = !answer;
+    if (!answer) this.#note.textContent = "";
+  }
+  #getFormatName() {
+    return this.#formatSelect.value;
+  }
+  async #copyAnswer() {
+    if (!this.#answer) return;
+    const rowCount = this.#answer.rows.length;
+    try {
+      await navigator.clipboard.writeText(FORMATS[this.#getFormatName()].formatAnswer(this.#answer));
+      this.#note.textContent = `Copied ${formatCount(rowCount, "row")}`;
+    } catch (error) {
+      this.#note.textContent = `Not copied. ${formatError(error)}`;
+    }
+  }
+  #downloadAnswer() {
+    if (!this.#answer) return;
+    const { mediaType, filePrefix, formatAnswer } = FORMATS[this.#getFormatName()];
+    URL.revokeObjectURL(this.#downloadUrl);
+    this.#downloadUrl = URL.createObjectURL(new Blob([filePrefix, formatAnswer(this.#answer)], { type: mediaType }));
+    const fileName = `ltq-results${this.#answer.isComplete ? "" : "-partial"}.${this.#getFormatName()}`;
+    Object.assign(createElement("a", ""), { href: this.#downloadUrl, download: fileName }).click();
+  }
+};
+
 // console/src/feed.ts
 var VISIBLE_COMMENT_COUNT = 2;
 var DATE_FORMAT = new Intl.DateTimeFormat(void 0, { dateStyle: "medium", timeStyle: "short" });
 function isFeedQuery(variables) {
   return ["post", "text", "authorName"].every((variable) => variables.includes(variable));
 }
-function groupPosts(rows) {
+function groupPosts({ rows, provisionalRows }) {
   const postsByIri = /* @__PURE__ */ new Map();
   for (const row of rows) {
     const post = postsByIri.get(row.post?.value) ?? {
       firstRow: row,
+      hasFinalRow: false,
       likers: /* @__PURE__ */ new Set(),
       commentTextsById: /* @__PURE__ */ new Map()
     };
     postsByIri.set(row.post?.value, post);
+    post.hasFinalRow ||= !provisionalRows.has(row);
     if (row.liker) post.likers.add(row.liker.value);
     if (row.commentText) post.commentTextsById.set((row.comment ?? row.commentText).value, row.commentText.value);
   }
   return [...postsByIri.values()];
 }
-function createPostElement({ firstRow, likers, commentTextsById }) {
+function createPostElement({ firstRow, hasFinalRow, likers, commentTextsById }) {
   const authorName = firstRow.authorName?.value ?? "";
   const counts = {
     like: Number(firstRow.likeCount?.value ?? likers.size),
@@ -1048,7 +1467,7 @@ function createPostElement({ firstRow, likers, commentTextsById }) {
   const comments = [...commentTextsById.values()].slice(0, VISIBLE_COMMENT_COUNT).map((comment) => createElement("blockquote", "", createIsolatedText(comment)));
   return createElement(
     "article",
-    "post",
+    hasFinalRow ? "post" : "post provisional",
     createAvatar(authorName),
     createElement("div", "stack", heading, text, ...comments)
   );
@@ -1066,18 +1485,61 @@ function formatDate(lexicalForm) {
   return Number.isNaN(epochMs) ? lexicalForm : DATE_FORMAT.format(epochMs);
 }
 
+// console/src/preview-merger.ts
+var PreviewMerger = class {
+  #variables;
+  #finalRowsByKey = /* @__PURE__ */ new Map();
+  constructor(variables) {
+    this.#variables = variables;
+  }
+  addFinalRow(row) {
+    const key = this.#createKey(row);
+    const equalRows = this.#finalRowsByKey.get(key);
+    if (equalRows) equalRows.push(row);
+    else this.#finalRowsByKey.set(key, [row]);
+  }
+  /** Inserts each provisional row after the rows that precede it in `preview`, since only the server can sort. */
+  mergeRows(finalRows, preview) {
+    const rows = [...finalRows];
+    const provisionalRows = /* @__PURE__ */ new Set();
+    const occurrenceCounts = /* @__PURE__ */ new Map();
+    let insertionIndex = 0;
+    for (const row of preview) {
+      const key = this.#createKey(row);
+      const occurrenceCount = occurrenceCounts.get(key) ?? 0;
+      occurrenceCounts.set(key, occurrenceCount + 1);
+      const finalRow = this.#finalRowsByKey.get(key)?.[occurrenceCount];
+      if (finalRow) {
+        insertionIndex = Math.max(insertionIndex, rows.indexOf(finalRow) + 1);
+      } else {
+        rows.splice(insertionIndex++, 0, row);
+        provisionalRows.add(row);
+      }
+    }
+    return { rows, provisionalRows };
+  }
+  #createKey(row) {
+    return JSON.stringify(this.#variables.map((name) => row[name]));
+  }
+};
+
 // console/src/results-view.ts
 var PAGE_SIZE = 50;
 var RENDER_INTERVAL_MS = 100;
+var NO_MATCH_TEXTS = {
+  running: "No match yet.",
+  complete: "The answer is false.",
+  partial: "No match in the documents read. The unread ones may have one."
+};
 var ResultsView = class {
   #container = getElement("results", HTMLElement);
   #note = getElement("results-note", HTMLElement);
   #tableOption = getElement("table-option", HTMLElement);
   #tableCheckbox = getElement("show-table", HTMLInputElement);
   #moreButton = getElement("show-more", HTMLButtonElement);
-  #stream;
-  #accepted;
-  #hasEnded = false;
+  #exportControls = new ExportControls();
+  #query;
+  #state = "running";
   #visibleCount = PAGE_SIZE;
   #renderTimer;
   constructor() {
@@ -1087,51 +1549,66 @@ var ResultsView = class {
       this.#renderResults();
     });
   }
-  setStream(stream) {
-    this.#stream = stream;
-    this.#accepted = void 0;
-    this.#hasEnded = false;
+  resetView() {
+    this.#query = void 0;
+    this.#state = "running";
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
     this.#note.textContent = "No rows received.";
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
+    this.#exportControls.setAnswer(void 0);
   }
-  showEvent(event) {
-    if (event.type === "accepted") this.#accepted = event;
+  showEvent(event, stream) {
+    if (event.type === "accepted") {
+      this.#query = { stream, accepted: event, merger: new PreviewMerger(event.variables) };
+    }
+    if (event.type === "row") this.#query?.merger.addFinalRow(event.bindings);
     if (event.type === "end") {
-      this.#hasEnded = true;
+      this.#state = event.status;
       this.#renderResults();
     } else if (event.type !== "progress") {
       this.#renderTimer ??= window.setTimeout(() => this.#renderResults(), RENDER_INTERVAL_MS);
     }
   }
+  /** Keeps the final rows of a stream that stopped without an `end` event. */
+  showInterruption() {
+    this.#state = "partial";
+    this.#renderResults();
+  }
   #renderResults() {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = void 0;
-    if (!this.#stream || !this.#accepted) return;
-    const { preview, rows } = this.#stream;
-    if (this.#accepted.form === "ask") {
-      this.#note.textContent = this.#hasEnded ? `The answer is ${rows.length > 0}.` : "No answer yet.";
+    if (!this.#query) return;
+    const { stream, accepted, merger } = this.#query;
+    this.#exportControls.setAnswer({ ...accepted, rows: stream.rows, isComplete: this.#state === "complete" });
+    if (accepted.form === "ask") {
+      this.#note.textContent = stream.rows.length > 0 ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
       return;
     }
-    const countText = this.#renderRows(this.#accepted.variables, preview ?? rows);
-    this.#note.textContent = preview ? `Preview: ${countText} from the documents read so far` : countText;
-  }
-  /** Returns the number of posts or rows as text. */
-  #renderRows(variables, rows) {
-    const isFeed = isFeedQuery(variables);
-    const posts = isFeed && !this.#tableCheckbox.checked ? groupPosts(rows) : void 0;
+    const merged = merger.mergeRows(stream.rows, this.#state === "running" ? stream.preview ?? [] : []);
+    const isFeed = isFeedQuery(accepted.variables);
+    const postCount = isFeed && !this.#tableCheckbox.checked ? this.#renderFeed(merged) : void 0;
+    if (postCount === void 0) this.#renderTable(accepted.variables, merged);
     this.#tableOption.hidden = !isFeed;
-    this.#moreButton.hidden = (posts ?? rows).length <= this.#visibleCount;
-    if (posts) {
-      this.#container.replaceChildren(...posts.slice(0, this.#visibleCount).map(createPostElement));
-      return formatCount(posts.length, "post");
-    }
-    const createCells2 = (row) => variables.map((name) => createTermCell(Object.hasOwn(row, name) ? row[name] : void 0));
-    const headings = variables.map((name) => `?${name}`);
-    this.#container.replaceChildren(createTable(headings, rows.slice(0, this.#visibleCount).map(createCells2)));
-    return formatCount(rows.length, "row");
+    this.#moreButton.hidden = (postCount ?? merged.rows.length) <= this.#visibleCount;
+    this.#note.textContent = (postCount === void 0 ? "" : `${formatCount(postCount, "post")} in `) + formatCount(merged.rows.length, "row") + (merged.provisionalRows.size > 0 ? `, ${merged.provisionalRows.size} provisional` : "");
+  }
+  /** Returns the number of posts. */
+  #renderFeed(merged) {
+    const posts = groupPosts(merged);
+    patchChildren(this.#container, posts.slice(0, this.#visibleCount).map(createPostElement));
+    return posts.length;
+  }
+  #renderTable(variables, { rows, provisionalRows }) {
+    const visibleRows = rows.slice(0, this.#visibleCount);
+    const table = createTable(
+      variables.map((name) => `?${name}`),
+      visibleRows.map((row) => listTerms(row, variables).map(createTermCell))
+    );
+    const rowElements = table.querySelectorAll("tbody tr");
+    visibleRows.forEach((row, index) => rowElements[index]?.classList.toggle("provisional", provisionalRows.has(row)));
+    patchChildren(this.#container, [table]);
   }
 };
 function createTermCell(term) {
@@ -1235,37 +1712,47 @@ var TraversalView = class {
   #startMs = 0;
   #firstRowMs;
   #rowCount = 0;
+  #isAsk = false;
+  #latestSample = { elapsedMs: 0, counts: {} };
   constructor(onSelectReason) {
     this.#onSelectReason = onSelectReason;
-    this.resetView("Idle");
+    this.resetView();
+    this.#setLabel(createBadge("neutral", "Idle"));
   }
-  resetView(state) {
+  resetView() {
     this.#startMs = performance.now();
     this.#firstRowMs = void 0;
     this.#rowCount = 0;
     this.#chart.clearSamples();
     this.#explanation.replaceChildren();
     this.#renderStatistics({ elapsedMs: 0, counts: {} });
-    this.#setLabel(createBadge("neutral", state));
   }
   showEvent(event) {
     const elapsedMs = performance.now() - this.#startMs;
-    if (event.type === "row") {
+    if (event.type === "accepted") {
+      this.#isAsk = event.form === "ask";
+    } else if (event.type === "row") {
       this.#firstRowMs ??= elapsedMs;
       this.#rowCount++;
     } else if (event.type === "progress") {
       this.#addSample({ elapsedMs, counts: { ...event.counts, pending: event.documentsPending } });
-      this.#setLabel(createBadge("neutral", "Running"));
     } else if (event.type === "end") {
       this.#addSample({ elapsedMs, counts: event.counts });
       this.#explainEnd(event);
     }
   }
-  showRetry(cause) {
-    this.#setLabel(createBadge("warning", cause.code === "busy" ? "Busy, retrying" : "Reconnecting"));
+  showState(state) {
+    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", state));
   }
-  showFailure() {
-    this.#setLabel(createBadge("danger", "Failed"));
+  /** Labels a stream that stopped without an `end` event. */
+  showInterruption(cause) {
+    this.#renderStatistics({ ...this.#latestSample, elapsedMs: performance.now() - this.#startMs });
+    if (cause === "truncated") {
+      this.#setLabel(createBadge("warning", "Truncated"));
+      this.#explanation.textContent = `The console cancels a query after ${formatCount(MAX_ROW_COUNT, "row")}. Add a LIMIT, or run it with “ltq query”.`;
+    } else {
+      this.#setLabel(cause === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
+    }
   }
   /** The label is a live region: a screen reader announces every replacement. */
   #setLabel(badge) {
@@ -1276,6 +1763,7 @@ var TraversalView = class {
     this.#renderStatistics(sample);
   }
   #renderStatistics({ elapsedMs, counts }) {
+    this.#latestSample = { elapsedMs, counts };
     this.#statistics.replaceChildren(
       ...createDefinitions({
         Rows: this.#rowCount.toLocaleString(),
@@ -1285,104 +1773,119 @@ var TraversalView = class {
       })
     );
   }
+  /** Returns the label and its summary. Documents that a satisfied LIMIT or ASK did not need are no loss. */
+  #describeEnd({ status, reasons }) {
+    if (status === "complete") {
+      return [createBadge("success", "Complete"), "No reachable document failed or was skipped."];
+    }
+    if (!isLimitOnlyReason(reasons)) return [createBadge("warning", "Partial"), "Documents failed or were skipped:"];
+    const label = createBadge("success", this.#isAsk ? "Match found" : "Limit reached");
+    return [label, "The answer did not need the remaining documents:"];
+  }
   #explainEnd(end) {
-    const isComplete = end.status === "complete";
-    this.#setLabel(isComplete ? createBadge("success", "Complete") : createBadge("warning", "Partial"));
-    const summary = isComplete ? "No reachable document failed or was skipped." : "Partial, because documents failed or were skipped:";
+    const [label, summary] = this.#describeEnd(end);
+    this.#setLabel(label);
     const reasonButtons = Object.entries(end.reasons).map(
       ([reason, count]) => createButton(`${reason} ${count.toLocaleString()}`, () => this.#onSelectReason(reason))
     );
-    const createNote = (title, value) => createElement("p", "", title, createElement("code", "", value));
+    const createNote = (title2, value) => createElement("p", "", title2, createElement("code", "", value));
     this.#explanation.replaceChildren(
       createElement("p", "inline-list", summary, ...reasonButtons),
       ...end.unreadSeeds.map((seed) => createNote("Seed not read: ", seed)),
-      ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern)),
-      ...(end.incompletePatterns ?? []).map(
-        ({ pattern, documentCount }) => createNote(`Unread documents (${documentCount.toLocaleString()}) may hide matches of: `, pattern)
-      )
+      ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern))
     );
+    if (!end.incompletePatterns?.length || isLimitOnlyReason(end.reasons)) return;
+    const notes = end.incompletePatterns.map(
+      ({ pattern, documentCount }) => createNote(`${formatCount(documentCount, "document")}: `, pattern)
+    );
+    const title = `Unread documents may hide matches of ${formatCount(notes.length, "pattern")}`;
+    this.#explanation.append(createElement("details", "", createElement("summary", "muted", title), ...notes));
   }
 };
+function isLimitOnlyReason(reasons) {
+  return Object.keys(reasons).join() === "limit_reached";
+}
 
 // console/src/query-runner.ts
-var PLAN_PLACEHOLDER = "The plan is loaded when a query ends.";
 var QueryRunner = class {
   #client;
+  #form;
   #cancelButton = getElement("cancel", HTMLButtonElement);
-  #errorMessage = getElement("query-error", HTMLElement);
-  #plan = getElement("plan", HTMLElement);
+  #errorContainer = getElement("query-error", HTMLElement);
   #results = new ResultsView();
   #manifest = new ManifestView();
   #traversal = new TraversalView((reason) => this.#manifest.showReason(reason));
-  #controller = new AbortController();
-  #runningStream;
-  constructor(client) {
+  #manifestLoader = new DetailLoader(
+    "manifest",
+    (id, options) => this.#client.getManifest(id, options),
+    (manifest) => this.#manifest.setEntries(manifest.documents)
+  );
+  #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
+  #run;
+  constructor(client, form2) {
     this.#client = client;
-    this.#plan.textContent = PLAN_PLACEHOLDER;
+    this.#form = form2;
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
   }
   async runQuery(request) {
-    this.#cancelQuery();
-    this.#controller.abort();
-    this.#controller = new AbortController();
-    const { signal } = this.#controller;
-    const stream = this.#client.streamQuery(request, { signal, onRetry: (cause) => this.#traversal.showRetry(cause) });
-    this.#resetViews(stream);
-    try {
-      await this.#showEvents(stream, signal);
-      if (stream.id) await this.#loadDetails(stream.id, signal);
-    } catch (error) {
-      if (!signal.aborted) this.#showError(formatError(error));
-    }
-  }
-  #resetViews(stream) {
-    this.#errorMessage.textContent = "";
-    this.#plan.textContent = PLAN_PLACEHOLDER;
-    this.#results.setStream(stream);
-    this.#manifest.resetView();
-    this.#traversal.resetView("Running");
-  }
-  async #showEvents(stream, signal) {
-    this.#setRunningStream(stream);
-    try {
-      for await (const event of stream) {
+    if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
+    this.#run?.abandonQuery();
+    this.#resetViews(this.#run?.request.query === request.query);
+    const run = new QueryRun(this.#client, request, {
+      onEvent: (event, stream) => {
         this.#traversal.showEvent(event);
-        this.#results.showEvent(event);
+        this.#results.showEvent(event, stream);
+        if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
-      }
-    } catch (error) {
-      if (!signal.aborted) this.#traversal.showFailure();
-      throw error;
-    } finally {
-      if (this.#runningStream === stream) this.#setRunningStream(void 0);
-    }
+      },
+      onState: (state) => this.#showState(state),
+      onCancellationFailure: (error) => this.#showError(`The cancellation failed. ${formatError(error)}`, () => this.#cancelQuery())
+    });
+    this.#run = run;
+    const outcome = await run.readEvents();
+    if (this.#run === run) this.#showOutcome(run, outcome);
   }
-  async #loadDetails(id, signal) {
-    this.#manifest.setEntries((await this.#client.getManifest(id, { signal })).documents);
-    const { node = "unknown", explanation = "" } = await this.#client.getStatus(id, { signal });
-    this.#plan.textContent = `Query: ${id}
-Node: ${node}
-
-${explanation}`;
-  }
-  #showError(message) {
-    this.#errorMessage.textContent = message;
-    this.#errorMessage.scrollIntoView({ block: "center" });
-  }
-  #setRunningStream(stream) {
-    this.#runningStream = stream;
-    this.#cancelButton.disabled = !stream;
-  }
-  /** An accepted query ends as partial through its stream. Before that, only the submission can be aborted. */
   #cancelQuery() {
-    if (this.#runningStream?.id) {
-      this.#client.cancelQuery(this.#runningStream.id).catch((error) => {
-        this.#showError(`The cancellation failed. ${formatError(error)}`);
-      });
-    } else if (this.#runningStream) {
-      this.#controller.abort();
-      this.#traversal.resetView("Cancelled");
+    this.#errorContainer.replaceChildren();
+    void this.#run?.cancelQuery();
+  }
+  #resetViews(isRerun) {
+    this.#errorContainer.replaceChildren();
+    this.#results.resetView();
+    this.#traversal.resetView();
+    this.#showState("Running");
+    if (!isRerun) this.#manifest.resetView();
+    this.#manifestLoader.showPlaceholder(
+      this.#manifest.hasEntries() ? "This is the manifest of the previous run, until the query ends." : "The manifest appears when the query ends."
+    );
+    showPlan(void 0);
+    this.#planLoader.showPlaceholder("The plan appears when the query is accepted.");
+  }
+  #showState(state) {
+    this.#traversal.showState(state);
+    this.#cancelButton.disabled = state === "Cancelling";
+  }
+  #showOutcome({ id, request }, outcome) {
+    this.#cancelButton.disabled = true;
+    if (outcome.type !== "ended") {
+      this.#results.showInterruption();
+      this.#traversal.showInterruption(outcome.type);
     }
+    if (outcome.type === "failed") {
+      this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());
+    }
+    if (id) void this.#planLoader.loadDetail(id);
+    else this.#planLoader.showPlaceholder("The query was not accepted, so it has no plan.");
+    if (id && outcome.type !== "failed") {
+      void this.#manifestLoader.loadDetail(id);
+    } else {
+      this.#manifest.resetView();
+      this.#manifestLoader.showPlaceholder(`The query ${id ? "failed" : "was not accepted"}, so it has no manifest.`);
+    }
+  }
+  #showError(message, onRetry) {
+    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.id, onRetry));
+    this.#errorContainer.scrollIntoView({ block: "nearest" });
   }
 };
 
@@ -1419,8 +1922,8 @@ function initializeTabs(id, onSelect) {
 // console/src/main.ts
 var server = new URL(".", location.href).href;
 var getToken = () => form.getToken();
-var runner = new QueryRunner(new LtqClient({ servers: [server], getToken }));
 var form = new QueryForm((request) => void runner.runQuery(request));
+var runner = new QueryRunner(new LtqClient({ servers: [server], getToken }), form);
 var clusterView = new ClusterView(server, getToken);
 initializeTabs("page-tabs", (tabId) => clusterView.setPolling(tabId === "cluster-tab"));
 initializeTabs("answer-tabs");

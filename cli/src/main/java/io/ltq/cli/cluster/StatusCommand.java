@@ -69,7 +69,8 @@ final class StatusCommand implements Callable<Integer> {
             }
         }
         if (status.downNodes() != null) {
-            status.downNodes().forEach(node -> System.out.printf(NODE_FORMAT, node.id(), node.url(), "down", "-", "-", "-"));
+            status.downNodes()
+                    .forEach(node -> System.out.printf(NODE_FORMAT, node.id(), node.url(), "down", "-", "-", "-"));
         }
         System.out.printf(
                 "%nQuery log: %d ledgers, %d under-replicated%n",

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of {@code GET /v1/cluster}. A node of version 0.1.0 sends no {@code downNodes}. */
 public record ClusterStatus(
-        List<NodeStatus> nodes, @Nullable List<DownNode> downNodes, List<PodLoad> hottestPods, long ledgerCount, long underReplicatedLedgerCount) {
+        List<NodeStatus> nodes,
+        @Nullable List<DownNode> downNodes,
+        List<PodLoad> hottestPods,
+        long ledgerCount,
+        long underReplicatedLedgerCount) {
     /**
      * One member.
      *

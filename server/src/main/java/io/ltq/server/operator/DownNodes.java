@@ -23,7 +23,9 @@ final class DownNodes {
     }
 
     synchronized List<ClusterStatus.DownNode> listNodes(Instant now) {
-        nodesById.values().removeIf(node -> Instant.parse(node.since()).plus(RETENTION).isBefore(now));
+        nodesById
+                .values()
+                .removeIf(node -> Instant.parse(node.since()).plus(RETENTION).isBefore(now));
         return List.copyOf(nodesById.values());
     }
 }

@@ -109,7 +109,10 @@ public final class OperatorEndpoints {
     }
 
     private static ClusterStatus createClusterStatus(
-            List<Member> members, List<ClusterStatus.DownNode> formerMembers, Map<Member, NodeLoad> loads, ReplicationReport replication) {
+            List<Member> members,
+            List<ClusterStatus.DownNode> formerMembers,
+            Map<Member, NodeLoad> loads,
+            ReplicationReport replication) {
         List<ClusterStatus.NodeStatus> nodes = members.stream()
                 .map(member -> new ClusterStatus.NodeStatus(
                         member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), loads.get(member)))

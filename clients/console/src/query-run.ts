@@ -1,0 +1,109 @@
+import type { LtqClient, LtqError, QueryEvent, QueryRequest, QueryStream } from "@ltq/client";
+
+/** Bounds the page's memory. A homepage has a few hundred rows. */
+export const MAX_ROW_COUNT = 100_000;
+/** Buffered events are handled in microtasks, which would otherwise block input and rendering. */
+const MAX_TASK_DURATION_MS = 30;
+
+export type RunState = "Running" | "Reconnecting" | "Busy, retrying" | "Cancelling";
+
+export type RunOutcome = { type: "ended" | "withdrawn" | "truncated" } | { type: "failed"; error: unknown };
+
+export interface RunListener {
+  onEvent(event: QueryEvent, stream: QueryStream): void;
+  onState(state: RunState): void;
+  onCancellationFailure(error: unknown): void;
+}
+
+/** One execution of a request. Invariant: a cancellation that precedes `accepted` is sent once the id is known. */
+export class QueryRun {
+  readonly request: QueryRequest;
+  readonly #client: LtqClient;
+  readonly #stream: QueryStream;
+  readonly #controller = new AbortController();
+  #listener: RunListener | undefined;
+  #isCancelling = false;
+
+  constructor(client: LtqClient, request: QueryRequest, listener: RunListener) {
+    this.request = request;
+    this.#client = client;
+    this.#listener = listener;
+    const { signal } = this.#controller;
+    this.#stream = client.streamQuery(request, { signal, onRetry: (cause) => this.#handleRetry(cause) });
+  }
+
+  get id(): string | undefined {
+    return this.#stream.id;
+  }
+
+  get isCancellable(): boolean {
+    return this.#listener !== undefined && !this.#isCancelling;
+  }
+
+  /** Submits the request. The listener is not called after the returned promise has resolved. */
+  async readEvents(): Promise<RunOutcome> {
+    let yieldAtMs = 0;
+    try {
+      for await (const event of this.#stream) {
+        if (event.type === "accepted" && this.#isCancelling) void this.#sendCancellation();
+        if (!this.#listener) return { type: "withdrawn" };
+        this.#reportState("Running");
+        this.#listener.onEvent(event, this.#stream);
+        if (event.type === "row" && event.offset + 1 === MAX_ROW_COUNT) {
+          await this.cancelQuery();
+          return { type: "truncated" };
+        }
+        if (event.type === "row" && performance.now() > yieldAtMs) {
+          await yieldToBrowser();
+          yieldAtMs = performance.now() + MAX_TASK_DURATION_MS;
+        }
+      }
+      return { type: "ended" };
+    } catch (error) {
+      return this.#controller.signal.aborted ? { type: "withdrawn" } : { type: "failed", error };
+    } finally {
+      this.#listener = undefined;
+    }
+  }
+
+  /** An accepted query ends as partial through its stream. */
+  async cancelQuery(): Promise<void> {
+    if (!this.isCancellable) return;
+    this.#isCancelling = true;
+    this.#reportState("Cancelling");
+    await this.#sendCancellation();
+  }
+
+  /** Cancels the query without reporting its remaining events. */
+  abandonQuery(): void {
+    void this.cancelQuery();
+    this.#listener = undefined;
+  }
+
+  async #sendCancellation(): Promise<void> {
+    try {
+      if (this.id) await this.#client.cancelQuery(this.id);
+    } catch (error) {
+      this.#isCancelling = false;
+      this.#listener?.onCancellationFailure(error);
+    }
+  }
+
+  #handleRetry(cause: LtqError): void {
+    if (this.#isCancelling && !this.id) this.#controller.abort();
+    else this.#reportState(cause.code === "busy" ? "Busy, retrying" : "Reconnecting");
+  }
+
+  #reportState(state: RunState): void {
+    this.#listener?.onState(this.#isCancelling ? "Cancelling" : state);
+  }
+}
+
+/** Unlike a timer, a message is not delayed in a background tab. */
+function yieldToBrowser(): Promise<unknown> {
+  return new Promise((resolve) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = resolve;
+    port2.postMessage(undefined);
+  });
+}
