@@ -94,6 +94,36 @@ the first and to the later permits, for 10 seeds on the simulated clock:
 Keeping the lost node in the assignment would avoid the displacement. That was not built: it gains time only after a pause, and
 nodes of version 0.1.0 would compute other owners.
 
+## Standby permits half a lease earlier
+
+A lease lasts 800 ms so that it survives a stall, but a healthy node renews it every 200 ms. A node now uses its three standby permits only in the
+first half of each lease. Any second that begins later holds at most seven of its arrivals: either the last of them was written under the limit
+of seven permits, or all were in transit together. The successor's first permits thus come 1.4 s after the last renewal instead of 1.8 s. After a
+pause they wait for the removal, at 1.5 s. On the simulated clock, one seed gave 1.49 s from either fault. Runs with six real nodes on six
+cores were saturated before the fault, and show nothing about the added time.
+
+## What 3 s at p99 would take
+
+A model replayed reference homepages on an infinitely fast engine without a cache, and lost one of 60 owners at a random moment of each: 1,000
+queries on other nodes and 200 resumed ones, weighted 59 to 1. It has no collisions between queries, so a cluster does worse.
+
+| Variant | Added time at p99, s |
+| --- | --- |
+| First permits after 2.0 s | 4.5 |
+| After 1.7 s | 4.2 |
+| After 1.1 s, the limit of any lease | 3.6 |
+| After 1.8 s, and the results of the lost node's own pods survive for its queries | 4.15 |
+| After 1.8 s, and a stalled request gets only the rest of its timeout | 3.3 after a kill, 3.5 after a pause |
+| After 1.8 s, and a request older than 0.5 s is repeated under its own permit after 0.1 s | 2.9 |
+| The same after 0.6 s, the soonest that a pause differs from a stall | 3.35 |
+
+A homepage has about two requests to stalled pods at each node, so the p99 is the time until they are sent again plus 2.5 s. Neither way around that was built:
+
+- The rest of a timeout cannot tell a stalled pod from a slow document. One of 2.3 s that had been open for 1 s would be listed as `timeout`,
+  which blames the pod for the engine's fault. The model's row leaves that out.
+- An overdue request's permit could be lent to its executor, which would repeat the request before the owner's lease ends. That reaches 3 s only for
+  a kill and only in the model, and adds senders that the successor's held-back permit does not cover.
+
 ## What is left
 
 The slowest queries were mostly those that ran on the lost node, a quarter of all here and 1.7% at 60 nodes. They traverse

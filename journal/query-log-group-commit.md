@@ -84,6 +84,19 @@ Single runs of `LogBenchmark` at 7 logs a second and node, at a load average of 
 The journal thread's wake-ups fell from 161 to 90 a second; the gain in CPU is within the noise. Sharing the I/O thread saved no CPU.
 The largest remainder is `fdatasync`, with about five wake-ups per call, and only fewer commits reduce it.
 
+## Storage without a memory table
+
+`SortedLedgerStorage` copies each entry into a table on the heap, which is 3.5% of a node's allocation at 400 homepages a second on 60 nodes.
+`InterleavedLedgerStorage` has the same files and writes them on the bookie's I/O thread, before the journal. Both ran side by side in
+`LogBenchmark` at 7 logs a second and node, on shared cores. In a third pair the sorted version printed no result.
+
+| Storage | CPU per query, ms | Append p99, ms |
+| --- | --- | --- |
+| Sorted (kept) | 87; 80 | 135; 52 |
+| Interleaved | 82; 76 | 217; 53 |
+
+The gain is about 0.5% of a node's CPU, and the tail was longer in the first pair, in which tests ran on the same cores.
+
 ## Considered and not built
 
 - Compression. The logs of 43 real homepage queries had 25 records and 0.67 MB each, already dictionary-coded and front-coded.
