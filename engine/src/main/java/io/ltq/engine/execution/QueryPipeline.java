@@ -240,8 +240,7 @@ final class QueryPipeline {
                 .getLosses()
                 .countDocuments(
                         rule.patterns().size(),
-                        rule::getRemainingPatterns,
-                        document -> !traversal.getDocuments().isSpeculative(document.getIndex()));
+                        rule::getRemainingPatterns);
         return IntStream.range(0, counts.length)
                 .filter(index -> counts[index] > 0)
                 .mapToObj(index -> new IncompletePattern(

@@ -1,4 +1,5 @@
 package io.ltq.engine.traversal.graph;
+import java.util.stream.Stream;
 
 import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import static java.util.Objects.requireNonNull;
@@ -104,8 +105,7 @@ public final class DocumentTable {
 
     /** Returns whether only speculative documents have failed, were skipped or are anonymous copies. */
     public boolean isComplete() {
-        long speculativeCount = speculativeIndexes.stream()
-                .mapToObj(index -> getDocument(index).getOutcome())
+        long speculativeCount = streamSpeculativeDocuments().map(Document::getOutcome)
                 .filter(outcome -> outcome != null && outcome.reason() != null)
                 .count();
         return Arrays.stream(reasonCounts).sum() == speculativeCount;
@@ -119,6 +119,7 @@ public final class DocumentTable {
             return;
         }
         contents.storeContent(document, outcome, triples);
+losses.onDocumentSettled(document);
         outcomeCounts[outcome.kind().ordinal()]++;
         if (outcome.reason() != null) {
             reasonCounts[outcome.reason().ordinal()]++;
@@ -167,7 +168,9 @@ public final class DocumentTable {
                 + indexesByUrlTerm.getRetainedBytes();
     }
 
-    VisitTable getVisits() {
+    Stream<Document> streamSpeculativeDocuments() { return speculativeIndexes.stream().mapToObj(this::getDocument); }
+
+VisitTable getVisits() {
         return visits;
     }
 

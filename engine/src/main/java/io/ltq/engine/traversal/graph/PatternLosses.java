@@ -1,4 +1,6 @@
 package io.ltq.engine.traversal.graph;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.ltq.api.Outcome;
 import io.ltq.engine.reachability.PathAutomaton;
@@ -24,6 +26,8 @@ public final class PatternLosses {
 
     private final DocumentTable documents;
     private final LongOpenHashSet furtherStateKeys = new LongOpenHashSet(0);
+private final IntArrayList redirectedIndexes = new IntArrayList();
+private final Int2IntOpenHashMap lostCountsByFirstState = new Int2IntOpenHashMap(0);
 
     PatternLosses(DocumentTable documents) {
         this.documents = documents;
@@ -32,29 +36,32 @@ public final class PatternLosses {
     void recordState(Document document, int state) {
         if (document.getFirstState() == NO_STATE) {
             document.setFirstState(state);
+if (isLost(document)) { lostCountsByFirstState.addTo(NO_STATE, -1); lostCountsByFirstState.addTo(state, 1); }
         } else if (document.getFirstState() != state && !document.isRead()) {
             furtherStateKeys.add((long) document.getIndex() * PathAutomaton.MAX_STATES + state);
         }
     }
 
-    /** Returns, for each of {@code patternCount} patterns, its failed and skipped documents that are {@code isCounted}. */
-    public int[] countDocuments(int patternCount, IntFunction<BitSet> patternsOfState, Predicate<Document> isCounted) {
-        Map<Document, BitSet> furtherPatterns = collectFurtherPatterns(patternsOfState);
-        Object2IntOpenHashMap<BitSet> countsByPatterns = new Object2IntOpenHashMap<>();
-        for (int documentIndex = 0; documentIndex < documents.getSize(); documentIndex++) {
-            Document document = documents.getDocument(documentIndex);
-            if (isLost(document) && isCounted.test(document)) {
-                BitSet patterns = document.getFirstState() == NO_STATE
-                        ? new BitSet()
-                        : patternsOfState.apply(document.getFirstState());
-                BitSet further = furtherPatterns.get(document);
-                if (further != null) {
-                    further.or(patterns);
-                }
-                countsByPatterns.addTo(further == null ? patterns : further, 1);
-            }
-        }
-        int[] counts = new int[patternCount];
+    void onDocumentSettled(Document document) {
+if (isLost(document)) { lostCountsByFirstState.addTo(document.getFirstState(), 1); }
+else if (document.getRedirectTarget() != null) { redirectedIndexes.add(document.getIndex()); }
+}
+
+/** Returns, for each of {@code patternCount} patterns, its failed and skipped documents that are not speculative. */
+public int[] countDocuments(int patternCount, IntFunction<BitSet> patternsOfState) {
+IntFunction<BitSet> patternsOfFirstState = state -> state == NO_STATE ? new BitSet() : patternsOfState.apply(state);
+Int2IntOpenHashMap countsByState = lostCountsByFirstState.clone();
+documents.streamSpeculativeDocuments().filter(PatternLosses::isLost).forEach(document -> countsByState.addTo(document.getFirstState(), -1));
+Object2IntOpenHashMap<BitSet> countsByPatterns = new Object2IntOpenHashMap<>();
+collectFurtherPatterns(patternsOfState).forEach((document, patterns) -> {
+if (!documents.isSpeculative(document.getIndex())) {
+countsByState.addTo(document.getFirstState(), -1);
+patterns.or(patternsOfFirstState.apply(document.getFirstState()));
+countsByPatterns.addTo(patterns, 1);
+}
+});
+countsByState.forEach((Integer state, Integer count) -> countsByPatterns.addTo(patternsOfFirstState.apply(state), count));
+int[] counts = new int[patternCount];
         countsByPatterns.forEach((patterns, count) -> {
             for (int index = 0; index < patternCount; index++) {
                 counts[index] += patterns.isEmpty() || patterns.get(index) ? count : 0;
@@ -64,7 +71,7 @@ public final class PatternLosses {
     }
 
     long getRetainedBytes() {
-        return (long) KEY_BYTES * furtherStateKeys.size();
+        return (long) KEY_BYTES * furtherStateKeys.size() + (long) Integer.BYTES * redirectedIndexes.size();
     }
 
     /** Collects the patterns that a document has from other states than its first, and from the URLs that redirect to it. */
@@ -74,9 +81,9 @@ public final class PatternLosses {
                 documents.getDocument((int) (key / PathAutomaton.MAX_STATES)),
                 patternsOfState.apply((int) (key % PathAutomaton.MAX_STATES)),
                 patterns));
-        for (int documentIndex = 0; documentIndex < documents.getSize(); documentIndex++) {
+        for (int documentIndex : redirectedIndexes.toIntArray()) {
             Document document = documents.getDocument(documentIndex);
-            if (document.getRedirectTarget() != null && document.getFirstState() != NO_STATE) {
+            if (document.getFirstState() != NO_STATE) {
                 addPatterns(document, patternsOfState.apply(document.getFirstState()), patterns);
             }
         }
