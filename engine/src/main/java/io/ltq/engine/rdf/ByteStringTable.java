@@ -1,4 +1,5 @@
 package io.ltq.engine.rdf;
+import io.ltq.engine.storage.IntRecords;
 
 import static io.ltq.engine.rdf.ByteSearch.readLong;
 
@@ -18,22 +19,30 @@ public final class ByteStringTable {
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 17;
-    private static final int FIELDS_PER_ENTRY = 3;
+    
+// The fields of an entry.
+private static final int CHUNK_INDEX = 0;
+private static final int OFFSET = 1;
+private static final int LENGTH = 2;
+private static final int FIELD_COUNT = 3;
 
     // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
     private static final long HASH_KEY = ThreadLocalRandom.current().nextLong();
 
     private final Prefetcher prefetcher = new Prefetcher();
-    private long[] slots = new long[64];
-    /** Chunk index, offset and length of each id. */
-    private int[] entries = new int[32 * FIELDS_PER_ENTRY];
+    private final IntRecords entries = new IntRecords(FIELD_COUNT);
+private long[] slots = new long[64];
+    
 
     private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
     private int chunkIndex;
     private int chunkOffset;
     private long totalChunkBytes = FIRST_CHUNK_BYTES;
-    private int size;
+    
+public ByteStringTable() {
+// Reserves the id ABSENT.
+entries.addRecord(); }
 
     /** Returns the id of the given bytes, adding a copy of them if they are new. */
     public int internBytes(byte[] bytes, int offset, int length) {
@@ -60,7 +69,7 @@ public final class ByteStringTable {
         int slotIndex = findSlot(hash, getArray(id), getOffset(id), length);
         return slots[slotIndex] != 0
                 ? (int) slots[slotIndex]
-                : fillSlot(slotIndex, hash, appendEntry(entries[id * FIELDS_PER_ENTRY], getOffset(id), length));
+                : fillSlot(slotIndex, hash, appendEntry(entries.getField(id, CHUNK_INDEX), getOffset(id), length));
     }
 
     /** Returns the id of the given bytes, or {@link #ABSENT}. */
@@ -70,24 +79,24 @@ public final class ByteStringTable {
 
     /** Returns the array that holds string {@code id} at {@link #getOffset}. The caller must not modify it. */
     public byte[] getArray(int id) {
-        return chunks[entries[id * FIELDS_PER_ENTRY]];
+        return chunks[entries.getField(id, CHUNK_INDEX)];
     }
 
     public int getOffset(int id) {
-        return entries[id * FIELDS_PER_ENTRY + 1];
+        return entries.getField(id, OFFSET);
     }
 
     public int getLength(int id) {
-        return entries[id * FIELDS_PER_ENTRY + 2];
+        return entries.getField(id, LENGTH);
     }
 
     /** Returns the number of strings, which is also the highest id. */
     public int getSize() {
-        return size;
+        return entries.getSize() - 1;
     }
 
     public long getRetainedBytes() {
-        return totalChunkBytes + (long) slots.length * Long.BYTES + (long) entries.length * Integer.BYTES;
+        return totalChunkBytes + (long) slots.length * Long.BYTES + entries.getRetainedBytes();
     }
 
     /** Prefetches the first slot of each of the first {@code count} hashes, and the string in it if the hash matches. */
@@ -125,21 +134,18 @@ public final class ByteStringTable {
 
     private int fillSlot(int slotIndex, int hash, int id) {
         slots[slotIndex] = ((long) hash << 32) | id;
-        if (size * 3L > slots.length * 2L) {
+        if (getSize() * 3L > slots.length * 2L) {
             growSlots();
         }
         return id;
     }
 
     private int appendEntry(int entryChunkIndex, int offset, int length) {
-        int entryStart = ++size * FIELDS_PER_ENTRY;
-        if (entryStart == entries.length) {
-            entries = Arrays.copyOf(entries, entries.length * 2);
-        }
-        entries[entryStart] = entryChunkIndex;
-        entries[entryStart + 1] = offset;
-        entries[entryStart + 2] = length;
-        return size;
+        int id = entries.addRecord();
+entries.setField(id, CHUNK_INDEX, entryChunkIndex);
+entries.setField(id, OFFSET, offset);
+entries.setField(id, LENGTH, length);
+return id;
     }
 
     private void addChunk(int minimumBytes) {
