@@ -48,11 +48,17 @@ final class FetchCodec {
 
     static void writeHint(ByteBuf output, LinkHint hint) {
         Frames.writeString(output, hint.fragment());
-        output.writeLong(hint.predicateMask()).writeByte(hint.priority().ordinal());
+        output.writeLong(hint.predicateMask())
+                .writeLong(hint.requiredPredicateMask())
+                .writeByte(hint.priority().ordinal());
     }
 
     private static LinkHint readHint(ByteBuf input) {
-        return new LinkHint(Frames.readString(input), input.readLong(), RequestNumber.getPriority(input.readByte()));
+        return new LinkHint(
+                Frames.readString(input),
+                input.readLong(),
+                input.readLong(),
+                RequestNumber.getPriority(input.readByte()));
     }
 
     /** Reads a request's number, URL and hint from a frame of requests or followed links. */

@@ -1,6 +1,5 @@
 package io.ltq.cluster.peer;
 
-import io.ltq.engine.rdf.TripleBlock;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.LinkHint;
@@ -45,8 +44,7 @@ final class LinkFollower {
         LinkHint hint = request.hint();
         int shard = shardFunction.applyAsInt(request.url());
         List<Link> links = new ArrayList<>();
-        for (String object :
-                TripleBlock.findObjects(document.body(), request.url(), hint.fragment(), hint.predicateMask())) {
+        for (String object : hint.findTargets(document.body(), request.url())) {
             String url = DocumentScope.findDocumentUrl(object);
             if (url != null
                     && links.size() < LinkHint.MAX_LINK_COUNT

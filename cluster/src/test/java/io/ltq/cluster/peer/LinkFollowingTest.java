@@ -59,7 +59,7 @@ class LinkFollowingTest {
                         .withPredicates(PREDICATES),
                 (requestId, result) -> results.add(Map.entry(requestId, result)));
 
-        session.hintLinks(new LinkHint("#me", 1 << 1, FetchPriority.NORMAL));
+        session.hintLinks(new LinkHint("#me", 1 << 1, 0, FetchPriority.NORMAL));
         sendRequest(0, "profile");
         ownerPods
                 .takeRequest()

@@ -238,9 +238,7 @@ final class QueryPipeline {
         int[] counts = traversal
                 .getDocuments()
                 .getLosses()
-                .countDocuments(
-                        rule.patterns().size(),
-                        rule::getRemainingPatterns);
+                .countDocuments(rule.patterns().size(), rule::getRemainingPatterns);
         return IntStream.range(0, counts.length)
                 .filter(index -> counts[index] > 0)
                 .mapToObj(index -> new IncompletePattern(

@@ -1,8 +1,8 @@
 package io.ltq.engine.rdf;
-import io.ltq.engine.storage.IntRecords;
 
 import static io.ltq.engine.rdf.ByteSearch.readLong;
 
+import io.ltq.engine.storage.IntRecords;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -19,12 +19,12 @@ public final class ByteStringTable {
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
     private static final int MAX_CHUNK_BYTES = 1 << 17;
-    
-// The fields of an entry.
-private static final int CHUNK_INDEX = 0;
-private static final int OFFSET = 1;
-private static final int LENGTH = 2;
-private static final int FIELD_COUNT = 3;
+
+    // The fields of an entry.
+    private static final int CHUNK_INDEX = 0;
+    private static final int OFFSET = 1;
+    private static final int LENGTH = 2;
+    private static final int FIELD_COUNT = 3;
 
     // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
@@ -32,17 +32,17 @@ private static final int FIELD_COUNT = 3;
 
     private final Prefetcher prefetcher = new Prefetcher();
     private final IntRecords entries = new IntRecords(FIELD_COUNT);
-private long[] slots = new long[64];
-    
+    private long[] slots = new long[64];
 
     private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
     private int chunkIndex;
     private int chunkOffset;
     private long totalChunkBytes = FIRST_CHUNK_BYTES;
-    
-public ByteStringTable() {
-// Reserves the id ABSENT.
-entries.addRecord(); }
+
+    public ByteStringTable() {
+        // Reserves the id ABSENT.
+        entries.addRecord();
+    }
 
     /** Returns the id of the given bytes, adding a copy of them if they are new. */
     public int internBytes(byte[] bytes, int offset, int length) {
@@ -142,10 +142,10 @@ entries.addRecord(); }
 
     private int appendEntry(int entryChunkIndex, int offset, int length) {
         int id = entries.addRecord();
-entries.setField(id, CHUNK_INDEX, entryChunkIndex);
-entries.setField(id, OFFSET, offset);
-entries.setField(id, LENGTH, length);
-return id;
+        entries.setField(id, CHUNK_INDEX, entryChunkIndex);
+        entries.setField(id, OFFSET, offset);
+        entries.setField(id, LENGTH, length);
+        return id;
     }
 
     private void addChunk(int minimumBytes) {

@@ -48,6 +48,9 @@ class DemandPropertyTest {
                 simulation.finishQuery(simulation.startQuery(createRequest(query, Reachability.Rule.DEMAND), log));
 
         assertSameAnswer(actual, expected);
+        assertThat(simulation.getWeb().getHintedPaths())
+                .isSubsetOf(DemandFixture.listPaths(actual))
+                .noneMatch(DemandFixture.listSpeculativePaths(actual)::contains);
         if (actual.getAccepted().reachability().linkQueries().stream()
                 .noneMatch(text -> text.contains("?linkThreshold"))) {
             assertThat(actual.iterateManifest()).toIterable().noneMatch(entry -> entry.speculative() != null);

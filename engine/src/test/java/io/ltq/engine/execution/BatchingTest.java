@@ -47,6 +47,25 @@ class BatchingTest {
     }
 
     @Test
+    void batchesForegroundResponsesAfterFirstRow() {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", FRIEND_COUNT));
+        web.setGenerator(path -> SimulatedWeb.createTurtle(path.equals("0") ? "<0> :name 'Name' ." : ""));
+        web.setDelayMillis(path -> path.equals("me") ? 2_000 : Integer.parseInt(path));
+        simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log);
+        scheduler.advanceMillis(2_100 - scheduler.getElapsedMillis());
+
+        Set<Long> readCounts = new HashSet<>();
+        for (long arrivedCount = 101; arrivedCount < 501; arrivedCount++) {
+            long readCount = simulation.getEngine().getStatistics().getDocumentsRead();
+            assertThat(readCount).isGreaterThanOrEqualTo(arrivedCount - 10);
+            readCounts.add(readCount);
+            scheduler.advanceMillis(1);
+        }
+
+        assertThat(readCounts).hasSizeBetween(40, 41);
+    }
+
+    @Test
     void batchesBackgroundResponsesAndReadsThemAtTheDeadline() {
         web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", FRIEND_COUNT));
         web.setGenerator(path -> SimulatedWeb.createTurtle(

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.api.Access;
 import io.ltq.api.ManifestEntry;
 import io.ltq.engine.rdf.TripleBlockWriter;
+import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.Representation;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -22,9 +24,11 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An in-memory web on the simulated clock. It keeps every body that it served, so that answers can be checked. A path
@@ -39,6 +43,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private final Map<String, FetchResult.Fetched> servedVersions = new HashMap<>();
     private final TripleBlockWriter blockWriter = new TripleBlockWriter();
     private final List<String> requestedPaths = new ArrayList<>();
+    private final List<String> hintedPaths = new ArrayList<>();
     private final Map<String, FetchPriority> prioritiesByUrl = new HashMap<>();
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
@@ -110,6 +115,11 @@ public final class SimulatedWeb implements DocumentFetcher {
                 .toList();
     }
 
+    /** Returns the paths that an owner on their pod would have requested because of a {@link LinkHint}. */
+    public List<String> getHintedPaths() {
+        return hintedPaths;
+    }
+
     int getOpenSessionCount() {
         return openSessionCount;
     }
@@ -153,6 +163,7 @@ public final class SimulatedWeb implements DocumentFetcher {
         private final FetchContext context;
         private final FetchListener listener;
         private final Map<Integer, String> queuedUrls = new LinkedHashMap<>();
+        private @Nullable LinkHint nextHint;
 
         Session(FetchContext context, FetchListener listener) {
             this.context = context;
@@ -163,6 +174,27 @@ public final class SimulatedWeb implements DocumentFetcher {
         public void requestDocument(int requestId, String url, FetchPriority priority) {
             queuedUrls.put(requestId, url);
             prioritiesByUrl.put(url, priority);
+            if (nextHint != null) {
+                recordHintedPaths(nextHint, url);
+                nextHint = null;
+            }
+        }
+
+        @Override
+        public void hintLinks(LinkHint hint) {
+            nextHint = hint;
+        }
+
+        private void recordHintedPaths(LinkHint hint, String url) {
+            if (responsesByPath.get(url.replace(ORIGIN, "")) instanceof FetchResult.Fetched fetched) {
+                FetchResult.Fetched projected = fetched.projectTriples(url, context.predicates(), blockWriter);
+                if (projected.projection() != null) {
+                    hint.findTargets(projected.body(), url).stream()
+                            .map(DocumentScope::findDocumentUrl)
+                            .filter(Objects::nonNull)
+                            .forEach(target -> hintedPaths.add(target.replace(ORIGIN, "")));
+                }
+            }
         }
 
         @Override

@@ -6,14 +6,18 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.QueryPlan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
+import org.apache.jena.sparql.expr.NodeValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,7 @@ public final class DemandCompiler {
     private final @Nullable LeaderQuery leaders;
     private final List<GuardWriter.GuardText> guards;
     private final String leaderHead;
+    private final Map<Node, CertainLinks> certainLinks = new LinkedHashMap<>();
 
     private DemandCompiler(Query query, List<String> seeds) {
         if (query.isDescribeType()) {
@@ -44,6 +49,7 @@ public final class DemandCompiler {
         guards = built.stream().map(guardWriter::formatGuard).toList();
         leaders = guards.stream().anyMatch(guard -> guard.key() != null) ? candidate : null;
         leaderHead = leaders == null ? "" : leaders.formatHead(writer);
+        findCertainLinks(built, analysis.getTable(), seedNodes);
     }
 
     /** Returns the guards of {@code query}, which must be valid and supported. */
@@ -61,11 +67,32 @@ public final class DemandCompiler {
     }
 
     private static DemandRule createUnguardedRule(String cause) {
-        return new DemandRule(List.of(EVERY_LINK), null, null, List.of("no guards, because " + cause));
+        return new DemandRule(List.of(EVERY_LINK), null, null, Map.of(), List.of("no guards, because " + cause));
     }
 
     private static void requireShortText(long characterCount) {
         UnguardableException.requireAtMost(characterCount, MAX_CHARACTERS, "characters");
+    }
+
+    private void findCertainLinks(List<Guard> built, ConditionTable table, Set<Node> seeds) {
+        for (int id = 0; id < table.getSize(); id++) {
+            if (table.getCondition(id) instanceof Condition.Pattern pattern && seeds.contains(pattern.getSubject())) {
+                certainLinks.computeIfAbsent(
+                        pattern.getSubject(), seed -> CertainLinks.findLinks(seed, new BitSet(), built, table));
+            }
+        }
+        for (int index = 0; index < built.size(); index++) {
+            Guard guard = built.get(index);
+            if (guards.get(index).key() == null) {
+                certainLinks.computeIfAbsent(
+                        toGuardNumber(index),
+                        unused -> CertainLinks.findLinks(guard.link(), guard.conditions(), built, table));
+            }
+        }
+    }
+
+    private static Node toGuardNumber(int index) {
+        return NodeValue.makeInteger(index).asNode();
     }
 
     private DemandRule createRule() {
@@ -77,9 +104,9 @@ public final class DemandCompiler {
             linkQueries.add(text);
         }
         // Repeated links are harmless, but the scheduler counts the rows that have a key.
-        QueryPlan linkPlan = compileText("SELECT ?link ?linkKey ?linkSource { " + formatUnion(false)
+        QueryPlan linkPlan = compileText("SELECT ?link ?linkKey ?linkSource ?linkGuard { " + formatUnion(false)
                 + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + formatUnion(true) + " } }") + " }");
-        return new DemandRule(linkQueries, linkPlan, compileTopK(), describeGuards());
+        return new DemandRule(linkQueries, linkPlan, compileTopK(), certainLinks, describeGuards());
     }
 
     private QueryPlan compileText(String body) {
@@ -118,10 +145,12 @@ public final class DemandCompiler {
         return branches.toString();
     }
 
-    private static String formatBranch(GuardWriter.GuardText guard) {
+    private String formatBranch(GuardWriter.GuardText guard) {
+        int index = guards.indexOf(guard);
         return "{ SELECT (" + guard.link() + " AS ?link)"
                 + (guard.key() == null ? "" : " (" + guard.key() + " AS ?linkKey)")
                 + (guard.isKeyListed() ? " ?linkSource" : "")
+                + (certainLinks.containsKey(toGuardNumber(index)) ? " (" + index + " AS ?linkGuard)" : "")
                 + " { " + String.join(" ", guard.reducedLines()) + " } }";
     }
 

@@ -2,6 +2,8 @@ package io.ltq.engine.reachability.demand;
 
 import io.ltq.engine.evaluation.QueryPlan;
 import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param linkQueries self-contained SELECT queries that project {@code ?link}; they may still call NOW()
  * @param linkPlan the union of the link queries without their threshold, or null if the rule holds back no link. A row
- *     is the link, the sort key that the threshold restricts, if any, and the document that lists that key, if any
+ *     is the link, the sort key that the threshold restricts, if any, the document that lists that key, if any,
+ *     and the number of its guard, if that has certain links
  * @param topK null unless a link query has a threshold
+ * @param certainLinks by seed, and by the number of a guard for the links of that guard
  * @param description the guards in the query's own variables and prefixes
  */
 public record DemandRule(
         List<String> linkQueries,
         @Nullable QueryPlan linkPlan,
         @Nullable TopK topK,
+        Map<Node, CertainLinks> certainLinks,
         List<String> description) {
     /**
      * How to compute the threshold: it is column {@code keyColumn} of row {@code rowCount}, the last, of {@code leaderPlan}.

@@ -18,6 +18,7 @@ final class VariableScope {
     static final Var LINK = Var.alloc("link");
     static final Var LINK_KEY = Var.alloc("linkKey");
     static final Var LINK_SOURCE = Var.alloc("linkSource");
+    static final Var LINK_GUARD = Var.alloc("linkGuard");
     static final Var LINK_THRESHOLD = Var.alloc("linkThreshold");
 
     private final Set<Var> takenNames;
@@ -27,7 +28,7 @@ final class VariableScope {
     private final Collection<Var> sharedVariables;
 
     VariableScope() {
-        this(new HashSet<>(List.of(LINK, LINK_KEY, LINK_SOURCE, LINK_THRESHOLD)), null, List.of());
+        this(new HashSet<>(List.of(LINK, LINK_KEY, LINK_SOURCE, LINK_GUARD, LINK_THRESHOLD)), null, List.of());
     }
 
     private VariableScope(Set<Var> takenNames, @Nullable VariableScope parent, Collection<Var> sharedVariables) {

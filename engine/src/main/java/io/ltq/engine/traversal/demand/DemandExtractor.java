@@ -12,6 +12,7 @@ import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.LinkGate;
+import io.ltq.engine.traversal.graph.OutgoingLinks;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class DemandExtractor implements LinkExtractor {
     private final LinkGate gate;
     private final LinkExtractor walk;
     private final AuxiliaryQuery linkQuery;
+    private final CertainLinkIndex certainLinks;
     private final @Nullable Leaders leaders;
     private final @Nullable TopKScheduler topK;
     private boolean isClosing;
@@ -48,6 +50,7 @@ public final class DemandExtractor implements LinkExtractor {
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
         linkQuery = new AuxiliaryQuery(requireNonNull(demand.linkPlan())
                 .createEvaluator(dictionary, nowEpochMillis, (terms, sortKey, rank, support) -> acceptLink(terms)));
+        certainLinks = new CertainLinkIndex(demand.certainLinks(), dictionary);
         leaders = demand.topK() == null ? null : new Leaders(demand.topK(), dictionary, nowEpochMillis);
         topK = leaders == null ? null : new TopKScheduler(leaders, documents, gate);
     }
@@ -70,6 +73,12 @@ public final class DemandExtractor implements LinkExtractor {
         if (topK != null) {
             topK.onDocumentSettled(document);
         }
+    }
+
+    @Override
+    public @Nullable OutgoingLinks findCertainLinks(Document document) {
+        OutgoingLinks walkedLinks = walk.findCertainLinks(document);
+        return walkedLinks == null ? null : certainLinks.restrictLinks(walkedLinks);
     }
 
     @Override
@@ -121,6 +130,7 @@ public final class DemandExtractor implements LinkExtractor {
     public long getRetainedBytes() {
         return walk.getRetainedBytes()
                 + gate.getRetainedBytes()
+                + certainLinks.getRetainedBytes()
                 + linkQuery.getEvaluator().getRetainedBytes()
                 + (topK == null ? 0 : topK.getRetainedBytes());
     }
@@ -129,6 +139,9 @@ public final class DemandExtractor implements LinkExtractor {
         int urlTerm = gate.internUrl(terms[0]);
         if (urlTerm == NONE) {
             return;
+        }
+        if (terms[3] != NONE) {
+            certainLinks.addSubject(terms[0], terms[3]);
         }
         if (topK != null && terms[1] != NONE) {
             topK.addCandidate(urlTerm, terms[1], terms[2]);

@@ -1,5 +1,4 @@
 package io.ltq.engine.traversal.graph;
-import java.util.stream.Stream;
 
 import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,8 @@ public final class DocumentTable {
 
     /** Returns whether only speculative documents have failed, were skipped or are anonymous copies. */
     public boolean isComplete() {
-        long speculativeCount = streamSpeculativeDocuments().map(Document::getOutcome)
+        long speculativeCount = streamSpeculativeDocuments()
+                .map(Document::getOutcome)
                 .filter(outcome -> outcome != null && outcome.reason() != null)
                 .count();
         return Arrays.stream(reasonCounts).sum() == speculativeCount;
@@ -119,7 +120,7 @@ public final class DocumentTable {
             return;
         }
         contents.storeContent(document, outcome, triples);
-losses.onDocumentSettled(document);
+        losses.onDocumentSettled(document);
         outcomeCounts[outcome.kind().ordinal()]++;
         if (outcome.reason() != null) {
             reasonCounts[outcome.reason().ordinal()]++;
@@ -168,9 +169,11 @@ losses.onDocumentSettled(document);
                 + indexesByUrlTerm.getRetainedBytes();
     }
 
-    Stream<Document> streamSpeculativeDocuments() { return speculativeIndexes.stream().mapToObj(this::getDocument); }
+    Stream<Document> streamSpeculativeDocuments() {
+        return speculativeIndexes.stream().mapToObj(this::getDocument);
+    }
 
-VisitTable getVisits() {
+    VisitTable getVisits() {
         return visits;
     }
 

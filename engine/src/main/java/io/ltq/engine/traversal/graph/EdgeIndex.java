@@ -132,8 +132,8 @@ final class EdgeIndex {
         }
         int[] triples = document.getContent();
         int end = document.getTriplesEnd();
-buffer.ensureCapacity((end - document.getTriplesStart()) / 3);
-for (int offset = document.getTriplesStart(); offset < end; offset += 3) {
+        buffer.ensureCapacity((end - document.getTriplesStart()) / 3);
+        for (int offset = document.getTriplesStart(); offset < end; offset += 3) {
             int predicateIndex = predicateIndexesByTerm.get(triples[offset + 1]);
             addEdge(triples[offset], PathAutomaton.toSymbol(predicateIndex, false), triples[offset + 2]);
             addEdge(triples[offset + 2], PathAutomaton.toSymbol(predicateIndex, true), triples[offset]);

@@ -133,7 +133,7 @@ final class PathLinkExtractor implements LinkExtractor {
                 }
             }
         }
-        return predicates.isEmpty() ? null : new OutgoingLinks(visits.getTerm(visit), predicates);
+        return predicates.isEmpty() ? null : new OutgoingLinks(visits.getTerm(visit), predicates, IntList.of());
     }
 
     @Override

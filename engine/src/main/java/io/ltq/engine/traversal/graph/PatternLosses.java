@@ -1,16 +1,15 @@
 package io.ltq.engine.traversal.graph;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.ltq.api.Outcome;
 import io.ltq.engine.reachability.PathAutomaton;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 
 /**
  * Attributes failed and skipped documents to the triple patterns that were to be looked up in them or below them. It
@@ -26,8 +25,8 @@ public final class PatternLosses {
 
     private final DocumentTable documents;
     private final LongOpenHashSet furtherStateKeys = new LongOpenHashSet(0);
-private final IntArrayList redirectedIndexes = new IntArrayList();
-private final Int2IntOpenHashMap lostCountsByFirstState = new Int2IntOpenHashMap(0);
+    private final IntArrayList redirectedIndexes = new IntArrayList();
+    private final Int2IntOpenHashMap lostCountsByFirstState = new Int2IntOpenHashMap(0);
 
     PatternLosses(DocumentTable documents) {
         this.documents = documents;
@@ -36,32 +35,43 @@ private final Int2IntOpenHashMap lostCountsByFirstState = new Int2IntOpenHashMap
     void recordState(Document document, int state) {
         if (document.getFirstState() == NO_STATE) {
             document.setFirstState(state);
-if (isLost(document)) { lostCountsByFirstState.addTo(NO_STATE, -1); lostCountsByFirstState.addTo(state, 1); }
+            if (isLost(document)) {
+                lostCountsByFirstState.addTo(NO_STATE, -1);
+                lostCountsByFirstState.addTo(state, 1);
+            }
         } else if (document.getFirstState() != state && !document.isRead()) {
             furtherStateKeys.add((long) document.getIndex() * PathAutomaton.MAX_STATES + state);
         }
     }
 
     void onDocumentSettled(Document document) {
-if (isLost(document)) { lostCountsByFirstState.addTo(document.getFirstState(), 1); }
-else if (document.getRedirectTarget() != null) { redirectedIndexes.add(document.getIndex()); }
-}
+        if (isLost(document)) {
+            lostCountsByFirstState.addTo(document.getFirstState(), 1);
+        } else if (document.getRedirectTarget() != null) {
+            redirectedIndexes.add(document.getIndex());
+        }
+    }
 
-/** Returns, for each of {@code patternCount} patterns, its failed and skipped documents that are not speculative. */
-public int[] countDocuments(int patternCount, IntFunction<BitSet> patternsOfState) {
-IntFunction<BitSet> patternsOfFirstState = state -> state == NO_STATE ? new BitSet() : patternsOfState.apply(state);
-Int2IntOpenHashMap countsByState = lostCountsByFirstState.clone();
-documents.streamSpeculativeDocuments().filter(PatternLosses::isLost).forEach(document -> countsByState.addTo(document.getFirstState(), -1));
-Object2IntOpenHashMap<BitSet> countsByPatterns = new Object2IntOpenHashMap<>();
-collectFurtherPatterns(patternsOfState).forEach((document, patterns) -> {
-if (!documents.isSpeculative(document.getIndex())) {
-countsByState.addTo(document.getFirstState(), -1);
-patterns.or(patternsOfFirstState.apply(document.getFirstState()));
-countsByPatterns.addTo(patterns, 1);
-}
-});
-countsByState.forEach((Integer state, Integer count) -> countsByPatterns.addTo(patternsOfFirstState.apply(state), count));
-int[] counts = new int[patternCount];
+    /** Returns, for each of {@code patternCount} patterns, its failed and skipped documents that are not speculative. */
+    public int[] countDocuments(int patternCount, IntFunction<BitSet> patternsOfState) {
+        IntFunction<BitSet> patternsOfFirstState =
+                state -> state == NO_STATE ? new BitSet() : patternsOfState.apply(state);
+        Int2IntOpenHashMap countsByState = lostCountsByFirstState.clone();
+        documents
+                .streamSpeculativeDocuments()
+                .filter(PatternLosses::isLost)
+                .forEach(document -> countsByState.addTo(document.getFirstState(), -1));
+        Object2IntOpenHashMap<BitSet> countsByPatterns = new Object2IntOpenHashMap<>();
+        collectFurtherPatterns(patternsOfState).forEach((document, patterns) -> {
+            if (!documents.isSpeculative(document.getIndex())) {
+                countsByState.addTo(document.getFirstState(), -1);
+                patterns.or(patternsOfFirstState.apply(document.getFirstState()));
+                countsByPatterns.addTo(patterns, 1);
+            }
+        });
+        countsByState.forEach(
+                (Integer state, Integer count) -> countsByPatterns.addTo(patternsOfFirstState.apply(state), count));
+        int[] counts = new int[patternCount];
         countsByPatterns.forEach((patterns, count) -> {
             for (int index = 0; index < patternCount; index++) {
                 counts[index] += patterns.isEmpty() || patterns.get(index) ? count : 0;

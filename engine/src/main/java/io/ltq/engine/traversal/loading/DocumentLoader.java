@@ -16,6 +16,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.traversal.graph.OutgoingLinks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,19 +87,18 @@ public final class DocumentLoader {
         if (predicates == null) {
             return;
         }
-        long predicateMask = 0;
-        for (int predicate : links.predicates().toIntArray()) {
-            int number = predicates.findPredicate(
-                    dictionary.getArray(predicate), dictionary.getOffset(predicate), dictionary.getLength(predicate));
-            predicateMask |= number < Long.SIZE ? 1L << number : 0;
+        long requiredMask = computePredicateMask(predicates, links.requiredPredicates());
+        if (Long.bitCount(requiredMask) < links.requiredPredicates().size()) {
+            return;
         }
+        long predicateMask = computePredicateMask(predicates, links.predicates());
         int urlLength = dictionary.getLength(urlTerm);
         String fragment = new String(
                 dictionary.getArray(links.subject()),
                 dictionary.getOffset(links.subject()) + urlLength,
                 dictionary.getLength(links.subject()) - urlLength,
                 UTF_8);
-        session.hintLinks(new LinkHint(fragment, predicateMask, priority));
+        session.hintLinks(new LinkHint(fragment, predicateMask, requiredMask, priority));
     }
 
     /** See {@link FetchSession#reserveSlice}. */
@@ -174,6 +174,17 @@ public final class DocumentLoader {
     /** Lets another query expand a large document. Call it when this query's memory is released. */
     public void releasePermit() {
         bodyLoader.releasePermit();
+    }
+
+    /** Omits the {@code terms} whose number in {@code numbering} has no bit in a mask. */
+    private long computePredicateMask(PredicateSet numbering, IntList terms) {
+        long mask = 0;
+        for (int term : terms.toIntArray()) {
+            int number = numbering.findPredicate(
+                    dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
+            mask |= number < Long.SIZE ? 1L << number : 0;
+        }
+        return mask;
     }
 
     private int acceptResults(ResultQueue results) {
