@@ -1,4 +1,5 @@
 package io.ltq.cluster.peer;
+import io.ltq.engine.spi.FetchPriority;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -81,7 +82,7 @@ final class BodyDownloader {
 
     /** Tells the owner that it need not keep the body any longer. */
     void releaseBody(long bodyId) {
-        connection.sendMessage(output -> Frames.writeFrame(output, Frames.RELEASE_BODY, bodyId), false);
+        connection.sendMessage(output -> Frames.writeFrame(output, Frames.RELEASE_BODY, bodyId), FetchPriority.NORMAL);
     }
 
     void readChunk(ByteBuf input) {
@@ -115,7 +116,7 @@ final class BodyDownloader {
             int offset = requestedLength;
             int length = Math.min(CHUNK_BYTES, download.length() - offset);
             connection.sendMessage(
-                    output -> Frames.writeFrame(output, Frames.READ_BODY, download.bodyId(), offset, length), true);
+                    output -> Frames.writeFrame(output, Frames.READ_BODY, download.bodyId(), offset, length), FetchPriority.URGENT);
             requestedLength += length;
         }
     }

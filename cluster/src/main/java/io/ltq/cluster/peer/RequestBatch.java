@@ -18,7 +18,8 @@ final class RequestBatch {
         @Nullable
         RequestSender sender;
 
-        boolean isUrgent;
+        /** The highest among the requests. */
+ FetchPriority priority = FetchPriority.BULK;
 
         Group(@Nullable Member owner) {
             this.owner = owner;
@@ -44,7 +45,7 @@ final class RequestBatch {
             unsentGroups.add(group);
         }
         group.slots.add(slot);
-        group.isUrgent |= priority == FetchPriority.URGENT;
+        if (priority.compareTo(group.priority) < 0) { group.priority = priority; }
     }
 
     void sendRequests() {
@@ -53,12 +54,12 @@ final class RequestBatch {
                 group.sender = router.findSender(group.owner);
             }
             if (group.sender != null) {
-                group.sender.sendRequests(session, group.slots, group.isUrgent);
+                group.sender.sendRequests(session, group.slots, group.priority);
             } else {
                 router.routeWithoutConnection(group.owner, session, group.slots);
             }
             group.slots.clear();
-            group.isUrgent = false;
+            group.priority = FetchPriority.BULK;
         }
         unsentGroups.clear();
     }

@@ -76,11 +76,11 @@ final class RequestSender {
     }
 
     /** Sends the requests in {@code slots}, which it does not retain. */
-    void sendRequests(ClusterSession session, IntList slots, boolean isUrgent) {
+    void sendRequests(ClusterSession session, IntList slots, FetchPriority priority) {
         for (int start = 0; start < slots.size(); start += MAX_REQUESTS_PER_MESSAGE) {
             int[] messageSlots = new int[Math.min(MAX_REQUESTS_PER_MESSAGE, slots.size() - start)];
             slots.getElements(start, messageSlots, 0, messageSlots.length);
-            connection.sendMessage(new RequestMessage(this, session, messageSlots), isUrgent);
+            connection.sendMessage(new RequestMessage(this, session, messageSlots), priority);
         }
     }
 
@@ -104,15 +104,15 @@ final class RequestSender {
     }
 
     void updateDeadline(ClusterSession session, long deadlineNanos) {
-        connection.sendMessage(output -> writeDeadline(output, session, deadlineNanos), false);
+        connection.sendMessage(output -> writeDeadline(output, session, deadlineNanos), FetchPriority.NORMAL);
     }
 
     void updateCredential(ClusterSession session, PodCredential credential) {
-        connection.sendMessage(output -> writeCredential(output, session, credential), true);
+        connection.sendMessage(output -> writeCredential(output, session, credential), FetchPriority.URGENT);
     }
 
     void closeSession(ClusterSession session) {
-        connection.sendMessage(output -> writeCloseSession(output, session), false);
+        connection.sendMessage(output -> writeCloseSession(output, session), FetchPriority.BACKGROUND);
     }
 
     void readFollowedLinks(ByteBuf input) {
@@ -194,7 +194,7 @@ final class RequestSender {
 
     void sendQueuedRequests() {
         if (window.canAdmitQueuedRequests()) {
-            connection.sendMessage(this::writeQueuedRequests, false);
+            connection.sendMessage(this::writeQueuedRequests, FetchPriority.NORMAL);
         }
     }
 

@@ -71,7 +71,7 @@ final class RequestServer {
     void trimHistory() {
         history.trimHistory();
         if (!sessions.isEmpty()) {
-            connection.sendMessage(output -> codec.resetContentType(), false);
+            connection.sendMessage(output -> codec.resetContentType(), FetchPriority.BACKGROUND);
         }
     }
 
@@ -122,7 +122,7 @@ final class RequestServer {
                     int startIndex = Frames.beginFrame(output, Frames.BODY_CHUNK);
                     Frames.endFrame(output.writeBytes(body, offset, length), startIndex);
                 },
-                true);
+FetchPriority.URGENT);
     }
 
     void readBodyRelease(ByteBuf input) {
@@ -144,7 +144,7 @@ final class RequestServer {
                     localFetcher.getBacklogCount(),
                     localFetcher.getOpenRequestCount(),
                     Runtime.getRuntime().maxMemory());
-            connection.sendMessage(output -> Frames.writeFrame(output, Frames.OCCUPANCY, occupancy), false);
+            connection.sendMessage(output -> Frames.writeFrame(output, Frames.OCCUPANCY, occupancy), FetchPriority.BACKGROUND);
         }
     }
 
@@ -154,10 +154,10 @@ final class RequestServer {
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
                 if (session.localSession.hasPoolDelay()) {
-                    connection.sendMessage(output -> Frames.writeFrame(output, Frames.POOL_DELAY, session.id), false);
+                    connection.sendMessage(output -> Frames.writeFrame(output, Frames.POOL_DELAY, session.id), FetchPriority.BACKGROUND);
                 }
                 connection.sendMessage(
-                        output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos), false);
+                        output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos), FetchPriority.NORMAL);
             }
         }
     }
@@ -233,7 +233,7 @@ final class RequestServer {
             }
             connection.sendMessage(
                     output -> writeResult(output, requestNumber, result),
-                    RequestNumber.getPriority(requestNumber) == FetchPriority.URGENT);
+                    RequestNumber.getPriority(requestNumber));
         }
 
         /** Runs on any thread. The executor learns of the links before it can find them in their document. */
@@ -241,7 +241,7 @@ final class RequestServer {
             if (links.isEmpty()) {
                 return;
             }
-            connection.sendMessage(output -> writeLinks(output, links), false);
+            connection.sendMessage(output -> writeLinks(output, links), FetchPriority.BACKGROUND);
             connection.runTask(() -> {
                 if (sessions.containsKey(id)) {
                     links.forEach(link -> requestDocument(link.requestNumber(), link.url()));
@@ -268,7 +268,7 @@ final class RequestServer {
         /** Runs on any thread. */
         private void queueReturn(int requestNumber) {
             connection.sendMessage(
-                    output -> Frames.endFrame(output, beginReply(output, Frames.RETURNED, requestNumber)), false);
+                    output -> Frames.endFrame(output, beginReply(output, Frames.RETURNED, requestNumber)), FetchPriority.NORMAL);
         }
 
         private void writeResult(ByteBuf output, int requestNumber, FetchResult result) {

@@ -1,4 +1,5 @@
 package io.ltq.cluster.peer.transport;
+import io.ltq.engine.spi.FetchPriority;
 
 import io.ltq.cluster.peer.PeerCounter;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
  *
  * <p>A message on a quiet connection is written at once. Each write starts a timer for the next {@link FlushInterval}, for
  * which later messages wait, so a busy connection is flushed once per interval and no sender wakes its event loop.
+ * Background messages, which are most, wait for up to {@link #BACKGROUND_INTERVAL_COUNT} intervals for another's packet.
  *
  * <p>Invariant: encoding stops at {@link #MAX_BUFFER_COUNT} unwritten buffers, so a slow peer occupies a bounded amount
  * of buffer memory. Further messages wait as objects, which only refer to bodies that exist anyway.
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
 final class OutboundQueue {
     private static final int BUFFER_BYTES = 64 * 1024;
     private static final int MAX_BUFFER_COUNT = 8;
+    private static final int BACKGROUND_INTERVAL_COUNT = 4;
 
     /** A buffer with less room than this is complete, so that an ordinary document does not make it grow. */
     private static final int MIN_FREE_BYTES = 4 * 1024;
@@ -44,6 +47,8 @@ final class OutboundQueue {
     private ByteBuf lastBuffer = Unpooled.EMPTY_BUFFER;
     private boolean hasImmediateFlush;
     private boolean hasTimedFlush;
+    private boolean hasForegroundMessage;
+    private int unflushedIntervalCount;
     private boolean closed;
 
     OutboundQueue(Channel channel, TransportContext context, Consumer<ByteBuf> batchListener) {
@@ -52,7 +57,7 @@ final class OutboundQueue {
         this.batchListener = batchListener;
     }
 
-    void addMessage(OutboundMessage message, boolean urgent) {
+    void addMessage(OutboundMessage message, FetchPriority priority) {
         lock.lock();
         try {
             if (closed) {
@@ -64,7 +69,8 @@ final class OutboundQueue {
             } else {
                 backlog.add(message);
             }
-            if (urgent || !hasTimedFlush || !backlog.isEmpty()) {
+            hasForegroundMessage |= !priority.isBackground();
+if (priority == FetchPriority.URGENT || !hasTimedFlush || !backlog.isEmpty()) {
                 requestFlush();
             }
         } finally {
@@ -133,6 +139,10 @@ final class OutboundQueue {
         try {
             if (isTimed) {
                 hasTimedFlush = false;
+                if (!hasForegroundMessage && ++unflushedIntervalCount < BACKGROUND_INTERVAL_COUNT) {
+                    scheduleFlush(context.time().getNanos());
+                    return;
+                }
             } else {
                 hasImmediateFlush = false;
             }
@@ -159,12 +169,18 @@ final class OutboundQueue {
             encodeMessage(backlog.remove());
             requestFlush();
         }
+        hasForegroundMessage = false;
+        unflushedIntervalCount = 0;
+        scheduleFlush(nowNanos);
+        return batch;
+    }
+
+    private void scheduleFlush(long nowNanos) {
         if (!hasTimedFlush) {
             hasTimedFlush = true;
             long delayNanos = FlushInterval.getDelayNanos(context.countPeers(), nowNanos);
             channel.eventLoop().schedule(() -> flushMessages(true), delayNanos, TimeUnit.NANOSECONDS);
         }
-        return batch;
     }
 
     private List<ByteBuf> takeBuffers() {

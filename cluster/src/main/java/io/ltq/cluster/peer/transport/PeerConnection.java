@@ -1,4 +1,5 @@
 package io.ltq.cluster.peer.transport;
+import io.ltq.engine.spi.FetchPriority;
 
 import io.ltq.cluster.Member;
 import io.netty.buffer.ByteBuf;
@@ -57,9 +58,9 @@ public final class PeerConnection extends ByteToMessageDecoder {
         this.handlerFactory = handlerFactory;
     }
 
-    /** Queues {@code message} behind the earlier ones. An {@code urgent} one does not wait for the flush interval. */
-    public void sendMessage(OutboundMessage message, boolean urgent) {
-        outbound.addMessage(message, urgent);
+    /** Queues {@code message} behind the earlier ones. Its {@code priority} bounds its wait for a batch. */
+    public void sendMessage(OutboundMessage message, FetchPriority priority) {
+        outbound.addMessage(message, priority);
     }
 
     /** Runs {@code task} on the event loop of this connection. */
@@ -90,7 +91,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     @Override
     public void channelActive(ChannelHandlerContext handlerContext) {
-        sendMessage(this::writeHello, true);
+        sendMessage(this::writeHello, FetchPriority.URGENT);
         long intervalNanos = TICK_INTERVAL.toNanos();
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(this::runTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
@@ -187,7 +188,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
                         Frames.writeFrame(output, Frames.CLOCK_DIFFERENCE, differenceNanos);
                     }
                 },
-                false);
+FetchPriority.BACKGROUND);
     }
 
     private void writeHeartbeat(ByteBuf output) {
