@@ -90,8 +90,8 @@ final class FetchLoop implements SchedulerHost {
         clock = new RunningClock(shared.timeSource());
         lastTickNanos = clock.getMonotonicNanos();
         nextTickNanos = lastTickNanos;
-        foregroundInbox = new WaiterInbox(clock, this::acceptWaiters);
-        backgroundInbox = new WaiterInbox(clock, this::acceptWaiters);
+        foregroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
+        backgroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
         client = new PodHttpClient(connector, clock, counters, this::scheduleWork);
         scheduler = new PodScheduler(
                 this,
@@ -130,6 +130,11 @@ final class FetchLoop implements SchedulerHost {
     /** Returns the number of submitted waiters that the scheduler has not yet received. Thread-safe. */
     int getBacklogCount() {
         return foregroundInbox.getBacklogCount() + backgroundInbox.getBacklogCount();
+    }
+
+    /** Thread-safe. */
+    long getBacklogDelayNanos() {
+        return Math.max(foregroundInbox.getDelayNanos(), backgroundInbox.getDelayNanos());
     }
 
     /** Thread-safe. */

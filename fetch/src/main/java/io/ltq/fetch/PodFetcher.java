@@ -124,6 +124,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return router.getLoops().stream().mapToLong(FetchLoop::getBacklogCount).sum();
     }
 
+    /** Returns the age of the oldest request that an event loop had no time to accept, or 0. */
+    public long getBacklogDelayNanos() {
+        return router.getLoops().stream().mapToLong(FetchLoop::getBacklogDelayNanos).max().orElse(0);
+    }
+
     public int getConnectionCount() {
         return resources.getConnectionCount();
     }

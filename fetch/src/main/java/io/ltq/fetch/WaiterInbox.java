@@ -1,4 +1,5 @@
 package io.ltq.fetch;
+import io.ltq.engine.spi.TimeSource;
 
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
@@ -17,31 +18,38 @@ final class WaiterInbox {
     /** Large enough to overlap cache misses, and small enough to stay in the first-level cache. */
     private static final int BATCH_SIZE = 64;
 
+private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
+
     private final RunningClock clock;
+private final TimeSource time;
     private final Consumer<List<Waiter>> batchConsumer;
-    private final Queue<List<Waiter>> submissions = new ConcurrentLinkedQueue<>();
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final List<Waiter> batch = new ArrayList<>(BATCH_SIZE);
     private final AtomicInteger backlogCount = new AtomicInteger();
+private volatile long delayNanos;
 
     /** The number of waiters of the first submission that have been passed on. */
     private int acceptedCount;
 
     /** {@code batchConsumer} must not retain its argument. */
-    WaiterInbox(RunningClock clock, Consumer<List<Waiter>> batchConsumer) {
-        this.clock = clock;
+    WaiterInbox(RunningClock clock, TimeSource time, Consumer<List<Waiter>> batchConsumer) {
+        this.clock = clock; this.time = time;
         this.batchConsumer = batchConsumer;
     }
 
     /** Takes a non-empty list. Thread-safe. */
     void addWaiters(List<Waiter> waiters) {
         backlogCount.addAndGet(waiters.size());
-        submissions.add(waiters);
+        submissions.add(new Submission(waiters, time.getNanos()));
     }
 
     /** Thread-safe. */
     int getBacklogCount() {
         return backlogCount.get();
     }
+
+/** Returns the age of the oldest waiter that the last {@link #acceptWaiters} left, or 0. Thread-safe. */
+long getDelayNanos() { return delayNanos; }
 
     boolean isEmpty() {
         return submissions.isEmpty();
@@ -59,15 +67,17 @@ final class WaiterInbox {
             }
             clock.updateTime();
         }
+        Submission oldest = submissions.peek();
+        delayNanos = oldest == null ? 0 : time.getNanos() - oldest.submittedAtNanos();
     }
 
     private void fillBatch() {
-        for (List<Waiter> first = submissions.peek(); first != null; first = submissions.peek()) {
-            for (; acceptedCount < first.size(); acceptedCount++) {
+        for (Submission first = submissions.peek(); first != null; first = submissions.peek()) {
+            for (; acceptedCount < first.waiters().size(); acceptedCount++) {
                 if (batch.size() == BATCH_SIZE) {
                     return;
                 }
-                batch.add(first.get(acceptedCount));
+                batch.add(first.waiters().get(acceptedCount));
             }
             submissions.remove();
             acceptedCount = 0;

@@ -136,12 +136,12 @@ final class Node implements AutoCloseable {
                 listLoops(queryLoops),
                 Map.of("network_loops", listLoops(networkLoops), "parsers", List.of(parsers)),
                 fetcher::getPeerLoads,
-                fetcher::getQueuedRequestCount,
+                podFetcher::getBacklogDelayNanos,
                 podFetcher::hasWidespreadBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
         admission = resources.addResource(new AdmissionController(loadSources, config.targetUtilization()));
-        admission.addUtilizationListener(config.self(), membership::reportUtilizations);
+        admission.addDelayListener(config.self(), membership::reportDelays);
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,

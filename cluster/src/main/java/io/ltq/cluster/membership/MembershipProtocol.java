@@ -122,8 +122,8 @@ final class MembershipProtocol {
         partitions.recordUnreachable(member, time.getNanos());
     }
 
-    void reportUtilizations(Map<Member, Float> utilizations) {
-        shardPlanner.recordUtilizations(getView(), utilizations);
+    void reportDelays(Map<Member, Float> delays) {
+        shardPlanner.recordDelays(getView(), delays);
     }
 
     /** Must be called once per renewal interval. */

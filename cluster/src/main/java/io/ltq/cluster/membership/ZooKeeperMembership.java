@@ -110,9 +110,9 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
-    /** Reports the members' CPU utilizations. The oldest member balances the shards by them; expected once per second. */
-    public void reportUtilizations(Map<Member, Float> utilizations) {
-        thread.execute(() -> protocol.reportUtilizations(utilizations));
+    /** Reports the members' delays, in seconds. The oldest member balances the shards by them; expected once per second. */
+    public void reportDelays(Map<Member, Float> delays) {
+        thread.execute(() -> protocol.reportDelays(delays));
     }
 
     @Override

@@ -55,14 +55,14 @@ class RandomFaultTest {
                 .parallel()
                 .forEach(seed -> runFaults(seed, (cluster, index) -> {
                     Simulation simulation = cluster.getSimulation();
-                    Map<Member, Float> utilizations = cluster.listRunningNodes().stream()
+                    Map<Member, Float> delays = cluster.listRunningNodes().stream()
                             .collect(Collectors.toMap(
                                     SimulatedNode::getMember,
-                                    node -> simulation.getRandom().nextFloat(0.5f, 1)));
+                                    node -> simulation.getRandom().nextInt(3) == 0 ? 0.1f : 0.005f));
                     for (SimulatedNode node : cluster.listRunningNodes()) {
                         node.runTask(() -> {
                             for (int count = 0; count <= ShardPlanner.SAMPLES_PER_ROUND; count++) {
-                                ShardBalancingTest.reportSample(node, utilizations);
+                                ShardBalancingTest.reportSample(node, delays);
                             }
                         });
                     }

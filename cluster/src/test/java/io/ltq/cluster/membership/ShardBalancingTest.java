@@ -19,11 +19,11 @@ class ShardBalancingTest {
 
     @Test
     void slowMemberGivesUpShardsUntilItKeepsUpAndRegainsThemLater() {
-        reportUtilizations(150, index -> index == SLOW_INDEX ? 50 + 3 * getSharePercent(index) : 78 - index);
+        reportDelays(150, index -> index == SLOW_INDEX ? 3 * getSharePercent(index) : 9 - index);
         assertThat(getSharePercent(SLOW_INDEX)).isBetween(8, 11);
         assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent)).allMatch(percent -> percent <= 26);
 
-        reportUtilizations(150, index -> 40);
+        reportDelays(200, index -> 4);
         assertThat(IntStream.range(0, 5).map(this::getSharePercent))
                 .allMatch(percent -> percent >= 17 && percent <= 23);
     }
@@ -32,11 +32,11 @@ class ShardBalancingTest {
     void uniformOverloadShortSpikesAndLowLoadMoveNoShard() {
         int viewVersion = cluster.getCoordinator().getView().version();
 
-        reportUtilizations(90, index -> 95 + index);
-        reportUtilizations(90, index -> index == SLOW_INDEX ? 65 : 40);
+        reportDelays(90, index -> 95 + index);
+        reportDelays(90, index -> index == SLOW_INDEX ? 15 : 2);
         for (int round = 0; round < 5; round++) {
-            reportUtilizations(4, index -> index == SLOW_INDEX ? 100 : 80);
-            reportUtilizations(16, index -> 80);
+            reportDelays(3, index -> index == SLOW_INDEX ? 500 : 8);
+            reportDelays(16, index -> 8);
         }
 
         assertThat(cluster.getCoordinator().getView().version()).isEqualTo(viewVersion);
@@ -52,21 +52,21 @@ class ShardBalancingTest {
     }
 
     /** Reports a second in which the node requested a quarter of the shards once. */
-    static void reportSample(SimulatedNode node, Map<Member, Float> utilizations) {
+    static void reportSample(SimulatedNode node, Map<Member, Float> delays) {
         for (int shard = 0; shard < SHARD_COUNT; shard += 4) {
             node.getProtocol().getDemand().countRequest(shard);
         }
-        node.getProtocol().reportUtilizations(utilizations);
+        node.getProtocol().reportDelays(delays);
     }
 
     /** Also asserts that no pod is below half its rate in two consecutive seconds. */
-    private void reportUtilizations(int sampleCount, IntUnaryOperator percentByIndex) {
+    private void reportDelays(int sampleCount, IntUnaryOperator millisByIndex) {
         for (int count = 0; count < sampleCount; count++) {
-            Map<Member, Float> utilizations = cluster.listRunningNodes().stream()
+            Map<Member, Float> delays = cluster.listRunningNodes().stream()
                     .map(SimulatedNode::getMember)
                     .collect(Collectors.toMap(
-                            member -> member, member -> percentByIndex.applyAsInt(member.peerPort()) / 100f));
-            cluster.listRunningNodes().forEach(node -> reportSample(node, utilizations));
+                            member -> member, member -> millisByIndex.applyAsInt(member.peerPort()) / 1000f));
+            cluster.listRunningNodes().forEach(node -> reportSample(node, delays));
             int previousPermitCount = cluster.getMinPermitCount();
             cluster.getSimulation().runFor(ofSeconds(1));
             assertThat(Math.max(previousPermitCount, cluster.getMinPermitCount()))

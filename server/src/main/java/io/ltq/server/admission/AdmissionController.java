@@ -1,4 +1,5 @@
 package io.ltq.server.admission;
+import java.util.HashMap;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -90,7 +91,7 @@ public final class AdmissionController implements AutoCloseable {
         sampler = machine.sampler();
         lastSampleNanos = machine.time().getNanos();
         policy = new AdmissionPolicy(machine.coreCount(), sources.queryLoops().size(), maxUtilization);
-        queues = new QueueMonitor(sources, policy::getWindowRate, machine.time()::getNanos);
+        queues = new QueueMonitor(sources, machine.time()::getNanos);
         throttle = new WorkThrottle(policy.getSpareRate(), machine.time().getNanos());
 
         sampler.scheduleWithFixedDelay(queues::submitProbes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -159,12 +160,9 @@ public final class AdmissionController implements AutoCloseable {
         return queues.selectEventLoop();
     }
 
-    /** Passes the CPU utilizations of this node and its ready peers to {@code listener} once per second. */
-    public void addUtilizationListener(Member self, Consumer<Map<Member, Float>> listener) {
-        sampler.scheduleWithFixedDelay(
-                () -> listener.accept(Stream.concat(readyPeers.stream(), Stream.of(new Peer(self, getLoadReport())))
-                        .collect(Collectors.toMap(
-                                Peer::member, peer -> peer.report().utilization()))),
+    /** Passes the seconds that a request loses at this node, and at each ready peer, to {@code listener} once per second. */
+    public void addDelayListener(Member self, Consumer<Map<Member, Float>> listener) {
+        sampler.scheduleWithFixedDelay(() -> listener.accept(measureDelays(self)),
                 1,
                 1,
                 TimeUnit.SECONDS);
@@ -210,6 +208,18 @@ public final class AdmissionController implements AutoCloseable {
     private LtqException refuseQuery(Refusal refusal) {
         refusalCounts.incrementAndGet(refusal.ordinal());
         return new LtqException(ErrorCode.BUSY, refusal.getDetail() + "; retry later");
+    }
+
+    /** Every round trip includes this node's own network, so the shortest is charged to it and any excess to the peer. */
+    private Map<Member, Float> measureDelays(Member self) {
+        Map<Member, PeerLoad> loads = sources.peerLoads().get();
+        long ownRoundTripNanos = loads.values().stream().mapToLong(PeerLoad::roundTripNanos).min().orElse(0);
+        Map<Member, Float> delays = new HashMap<>();
+        delays.put(self, Math.max(getLoadReport().delaySeconds(), ownRoundTripNanos / 2e9f));
+        listReadyPeers(loads).forEach(peer -> delays.put(peer.member(), peer.report().delaySeconds()));
+        loads.forEach((member, load) -> delays.computeIfPresent(
+                member, (key, seconds) -> Math.max(seconds, (load.roundTripNanos() - ownRoundTripNanos) / 2e9f)));
+        return delays;
     }
 
     private void runSampler() {

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * What admission samples from the other parts of a node.
  *
  * @param executors the other executors for which queries wait, grouped by the name of their queue in the metrics
- * @param queuedRequestCount the requests that wait at this node because their owners hold too many
+ * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
  * @param hasConnectionBacklog whether this node's requests wait for connections at most providers
  * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection, which one provider can cause
  * @param memoryUtilization the used share of the memory for running queries
@@ -25,7 +25,7 @@ public record LoadSources(
         List<? extends ScheduledExecutorService> queryLoops,
         Map<String, List<? extends Executor>> executors,
         Supplier<Map<Member, PeerLoad>> peerLoads,
-        LongSupplier queuedRequestCount,
+        LongSupplier backlogDelayNanos,
         BooleanSupplier hasConnectionBacklog,
         IntSupplier poolDelayedQueryCount,
         DoubleSupplier memoryUtilization) {}

@@ -47,8 +47,7 @@ final class QueueMonitor {
     private final Map<String, Queue> queues = new LinkedHashMap<>();
     private final LongSupplier nanoClock;
 
-    /** {@code documentRate} returns the documents per second that this node's queries may fetch. */
-    QueueMonitor(LoadSources sources, DoubleSupplier documentRate, LongSupplier nanoClock) {
+    QueueMonitor(LoadSources sources, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         queryLoops = sources.queryLoops().stream()
                 .map(loop -> new QueryLoop(loop, createProbe(loop)))
@@ -71,7 +70,7 @@ final class QueueMonitor {
                                 .average()
                                 .orElse(0)
                         / 1e9);
-        addQueue("owners", () -> (double) sources.queuedRequestCount().getAsLong() / documentRate.getAsDouble());
+        addQueue("requests", () -> sources.backlogDelayNanos().getAsLong() / 1e9);
         addQueue("connections", () -> sources.hasConnectionBacklog().getAsBoolean() ? CONNECTION_BACKLOG_SECONDS : 0);
     }
 

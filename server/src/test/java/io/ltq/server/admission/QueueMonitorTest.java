@@ -47,7 +47,6 @@ class QueueMonitorTest {
                     () -> hasConnectionBacklog,
                     () -> 0,
                     () -> 0),
-            () -> 1,
             () -> nowNanos);
 
     @Test

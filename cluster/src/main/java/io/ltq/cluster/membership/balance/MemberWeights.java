@@ -1,59 +1,69 @@
 package io.ltq.cluster.membership.balance;
 
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The share of the requests that each node should own, relative to a full share of 1. Every query needs every owner, so a
- * node whose CPU utilization stays above the others' loses weight, and regains it once it is below them.
+ * node at which requests wait longer than at the others loses weight, whether its CPU or its network is the cause. It
+ * regains weight slowly, because each handover halves the rate of the moved pods. See journal/shard-balancing.md.
  */
 final class MemberWeights {
-    private static final int FULL_STEP_COUNT = 5;
-    private static final int MAX_LOST_STEP_COUNT = 3;
-    private static final double HIGH_UTILIZATION = 0.7;
-    private static final double LOW_UTILIZATION = 0.5;
+    /** Added to each delay, so that differences below the wait for a batch do not count. */
+    private static final double BASE_DELAY_SECONDS = 0.015;
 
-    /** Twice this exceeds the effect of one step, so that a node does not alternate between two weights. */
-    private static final double TOLERATED_DEVIATION = 0.08;
+    /** A node loses weight below this speed, relative to the median node's. */
+    private static final double LOW_SPEED = 0.5;
 
-    private final Map<String, DoubleSummaryStatistics> samplesByNodeId = new HashMap<>();
-    private final Map<String, Integer> lostStepCountsByNodeId = new HashMap<>();
+    private static final double NORMAL_SPEED = 0.85;
+    private static final double MIN_DECREASE_FACTOR = 0.3;
+    private static final double INCREASE = 0.03;
 
-    void recordUtilization(String nodeId, double utilization) {
-        samplesByNodeId
-                .computeIfAbsent(nodeId, key -> new DoubleSummaryStatistics())
-                .accept(utilization);
+    private final Map<String, List<Double>> delaysByNodeId = new HashMap<>();
+    private final Map<String, Double> reducedWeightsByNodeId = new HashMap<>();
+
+    void recordDelay(String nodeId, double delaySeconds) {
+        delaysByNodeId.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(BASE_DELAY_SECONDS + delaySeconds);
     }
 
-    /** Moves each weight by at most one step, according to the samples since the last call. */
+    /** Adapts each weight to the samples since the last call. The largest weight is always 1. */
     void adjustWeights() {
-        double median = samplesByNodeId.values().stream()
-                .mapToDouble(DoubleSummaryStatistics::getAverage)
-                .sorted()
-                .skip(Math.max(0, samplesByNodeId.size() - 1) / 2)
-                .findFirst()
-                .orElse(0);
-        lostStepCountsByNodeId.keySet().retainAll(samplesByNodeId.keySet());
-        samplesByNodeId.forEach((nodeId, samples) -> {
-            if (samples.getAverage() > Math.max(HIGH_UTILIZATION, median + TOLERATED_DEVIATION)) {
-                lostStepCountsByNodeId.merge(nodeId, 1, (count, one) -> Math.min(count + one, MAX_LOST_STEP_COUNT));
-            } else if (samples.getAverage() < Math.max(LOW_UTILIZATION, median - TOLERATED_DEVIATION)) {
-                lostStepCountsByNodeId.computeIfPresent(nodeId, (key, count) -> count == 1 ? null : count - 1);
-            }
-        });
+        double medianDelay = findMedian(delaysByNodeId.values().stream().map(MemberWeights::findMedian).toList());
+        Map<String, Double> weights = new HashMap<>();
+        delaysByNodeId.forEach((nodeId, delays) ->
+                weights.put(nodeId, adjustWeight(getWeight(nodeId), medianDelay / findMedian(delays))));
+        double maxWeight = weights.values().stream().max(Double::compare).orElse(1.0);
+        weights.replaceAll((nodeId, weight) -> Math.max(INCREASE, weight / maxWeight));
+        weights.values().removeIf(weight -> weight >= 1);
+        reducedWeightsByNodeId.clear();
+        reducedWeightsByNodeId.putAll(weights);
         discardSamples();
     }
 
     void discardSamples() {
-        samplesByNodeId.clear();
+        delaysByNodeId.clear();
     }
 
     double getWeight(String nodeId) {
-        return 1 - (double) lostStepCountsByNodeId.getOrDefault(nodeId, 0) / FULL_STEP_COUNT;
+        return reducedWeightsByNodeId.getOrDefault(nodeId, 1.0);
     }
 
     boolean areAllFull() {
-        return lostStepCountsByNodeId.isEmpty();
+        return reducedWeightsByNodeId.isEmpty();
+    }
+
+    private static double adjustWeight(double weight, double speed) {
+        if (speed < LOW_SPEED) {
+            return weight * (MIN_DECREASE_FACTOR + speed);
+        }
+        return speed > NORMAL_SPEED ? Math.min(1, weight + INCREASE) : weight;
+    }
+
+    /** Returns the lower of two middle values, so that the faster of two nodes is the reference; 0 without values. */
+    private static double findMedian(Collection<Double> values) {
+        return values.stream().sorted().skip(Math.max(0, values.size() - 1) / 2).findFirst().orElse(0.0);
     }
 }

@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the oldest member's plan is applied. Confined to the membership thread, except for {@link #getDemand}.
  */
 public final class ShardPlanner {
-    public static final int SAMPLES_PER_ROUND = 15;
+    public static final int SAMPLES_PER_ROUND = 7;
 
     /** Below this rate, a node's packets cost too little to justify a handover. */
     private static final int MIN_REQUESTS_PER_SAMPLE = 5000;
 
-    /** Keeps the sampling error of a node's share at about a fifth of the deviation that it tolerates. */
-    private static final int MIN_REQUESTS_PER_MEMBER = 8000;
+    /** Keeps the sampling error of a node's share below half of the deviation that it tolerates. */
+    private static final int MIN_REQUESTS_PER_MEMBER = 2000;
+
+    /** A larger sample is halved, so that it follows a change of the demand. */
+    private static final int MAX_REQUESTS_PER_MEMBER = 32_000;
 
     /** With fewer origins, hashing already gives each node few connections. */
     private static final int MIN_ORIGIN_COUNT = 8;
@@ -38,22 +41,21 @@ public final class ShardPlanner {
     private final long[] requestCounts = new long[SHARD_COUNT];
     private int sampledLayoutVersion;
     private int sampleCount;
+ private int roundingOffset;
     private @Nullable Plan plan;
 
     public ShardDemand getDemand() {
         return demand;
     }
 
-    /** Takes one sample of the members' CPU utilizations; expected once per second. A change of owners restarts the round. */
-    public void recordUtilizations(ClusterView view, Map<Member, Float> utilizations) {
-        if (view.layout().version() != sampledLayoutVersion) {
+    /** Takes one sample of the members' delays, in seconds; expected once per second. A change of owners restarts the round. */
+    public void recordDelays(ClusterView view, Map<Member, Float> delays) {
+        if (view.layout().version() != sampledLayoutVersion || !view.layout().futureShards().equals(view.layout().shards())) {
             sampledLayoutVersion = view.layout().version();
             sampleCount = 0;
             weights.discardSamples();
-            demand.drainCounts(requestCounts);
-            Arrays.fill(requestCounts, 0);
         }
-        utilizations.forEach((member, utilization) -> weights.recordUtilization(member.nodeId(), utilization));
+        delays.forEach((member, seconds) -> weights.recordDelay(member.nodeId(), seconds));
         if (++sampleCount == SAMPLES_PER_ROUND) {
             sampleCount = 0;
             endRound(view);
@@ -69,16 +71,20 @@ public final class ShardPlanner {
 
     private void endRound(ClusterView view) {
         Layout layout = view.layout();
-        if (demand.drainCounts(requestCounts) < MIN_REQUESTS_PER_SAMPLE * SAMPLES_PER_ROUND) {
-            weights.discardSamples();
-        } else if (Arrays.stream(requestCounts).sum()
-                < (long) MIN_REQUESTS_PER_MEMBER * layout.registrations().size()) {
-            return;
-        } else {
+        boolean isLoaded = demand.drainCounts(requestCounts) >= MIN_REQUESTS_PER_SAMPLE * SAMPLES_PER_ROUND;
+        long countPerMember = Arrays.stream(requestCounts).sum() / Math.max(1, layout.registrations().size());
+        // An existing table is revised at any load: this node runs few queries if it is the slow one.
+        if (countPerMember >= MIN_REQUESTS_PER_MEMBER && (isLoaded || !layout.shards().ranges().isEmpty())) {
             weights.adjustWeights();
             planTable(view);
+        } else {
+            weights.discardSamples();
         }
-        Arrays.fill(requestCounts, 0);
+        if (countPerMember > MAX_REQUESTS_PER_MEMBER) {
+            // Half of the shards round up, so that the counts of 1 keep their weight.
+            roundingOffset ^= 1;
+            Arrays.setAll(requestCounts, shard -> (requestCounts[shard] + (shard + roundingOffset) % 2) / 2);
+        }
     }
 
     private void planTable(ClusterView view) {

@@ -8,7 +8,7 @@ import java.time.Duration;
  * clock, so that they share a wake-up. See journal/peer-transport.md.
  */
 final class FlushInterval {
-    private static final long NANOS_PER_PEER = Duration.ofSeconds(1).toNanos() / 2000;
+    private static final long NANOS_PER_PEER = Duration.ofSeconds(1).toNanos() / 3000;
 
     /** A shorter period would save little time, and make the batches of all later stages smaller. */
     private static final long MIN_NANOS = Duration.ofMillis(5).toNanos();

@@ -82,7 +82,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     Optional<PeerLoad> getPeerLoad() {
         return Optional.ofNullable(getStallNanos() == 0 ? loadReport : null)
-                .map(report -> new PeerLoad(report, pathDelay.getDelayNanos()));
+                .map(report -> new PeerLoad(report, pathDelay.getDelayNanos(), pathDelay.getRoundTripNanos()));
     }
 
     void close() {
