@@ -1,8 +1,8 @@
 package io.ltq.bench;
-import io.ltq.bench.score.QueryTable;
 
 import io.ltq.api.Json;
 import io.ltq.bench.record.RunRecord;
+import io.ltq.bench.score.QueryTable;
 import io.ltq.bench.score.RunScore;
 import io.ltq.bench.score.RunScorer;
 import io.ltq.bench.score.ScoreReport;
@@ -52,7 +52,9 @@ final class ScoreOptions {
                 + ScoreReport.formatReport(score);
         Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());
         Files.writeString(directory.resolve("timeline.csv"), scorer.formatTimeline());
-Files.writeString(directory.resolve("queries.csv"), QueryTable.formatCsv(scorer.getMeasuredQueries(), run.getMeasuredRange()));
+        Files.writeString(
+                directory.resolve("queries.csv"),
+                QueryTable.formatCsv(scorer.getMeasuredQueries(), run.getMeasuredRange()));
         Json.MAPPER
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("summary.json").toFile(), score);

@@ -34,15 +34,18 @@ final class FetchLoop implements SchedulerHost {
     private static final int MIN_BATCHING_DEMAND = 1000;
 
     /** The period of a busy loop's tick for each connection. */
-    private static final long WRITE_INTERVAL_NANOS = MICROSECONDS.toNanos(2500);
+    private static final long WRITE_INTERVAL_NANOS = MICROSECONDS.toNanos(5000);
 
     /** The period of the tick while requests are written at once, and the shortest between reviews of the connections. */
-    private static final long MAINTENANCE_INTERVAL_NANOS = 4 * WRITE_INTERVAL_NANOS;
+    private static final long MAINTENANCE_INTERVAL_NANOS = 2 * WRITE_INTERVAL_NANOS;
 
     /** Accepting a request is about a fifth of its total cost. The lower share applies while ticks are late. */
     private static final double BACKGROUND_SHARE = 0.5;
 
     private static final double SATURATED_BACKGROUND_SHARE = 0.2;
+
+    /** Only the end of a query waits for its background requests, and it may be several times as late as its rows. */
+    private static final int BACKGROUND_DELAY_DIVISOR = 5;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
@@ -134,7 +137,7 @@ final class FetchLoop implements SchedulerHost {
 
     /** Thread-safe. */
     long getBacklogDelayNanos() {
-        return Math.max(foregroundInbox.getDelayNanos(), backgroundInbox.getDelayNanos());
+        return Math.max(foregroundInbox.getDelayNanos(), backgroundInbox.getDelayNanos() / BACKGROUND_DELAY_DIVISOR);
     }
 
     /** Thread-safe. */

@@ -124,9 +124,12 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return router.getLoops().stream().mapToLong(FetchLoop::getBacklogCount).sum();
     }
 
-    /** Returns the age of the oldest request that an event loop had no time to accept, or 0. */
+    /** Returns the age of the oldest request that an event loop had no time to accept; less for a background request. */
     public long getBacklogDelayNanos() {
-        return router.getLoops().stream().mapToLong(FetchLoop::getBacklogDelayNanos).max().orElse(0);
+        return router.getLoops().stream()
+                .mapToLong(FetchLoop::getBacklogDelayNanos)
+                .max()
+                .orElse(0);
     }
 
     public int getConnectionCount() {

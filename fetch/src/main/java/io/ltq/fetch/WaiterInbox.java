@@ -1,6 +1,6 @@
 package io.ltq.fetch;
-import io.ltq.engine.spi.TimeSource;
 
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,22 +18,23 @@ final class WaiterInbox {
     /** Large enough to overlap cache misses, and small enough to stay in the first-level cache. */
     private static final int BATCH_SIZE = 64;
 
-private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
+    private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
 
     private final RunningClock clock;
-private final TimeSource time;
+    private final TimeSource time;
     private final Consumer<List<Waiter>> batchConsumer;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final List<Waiter> batch = new ArrayList<>(BATCH_SIZE);
     private final AtomicInteger backlogCount = new AtomicInteger();
-private volatile long delayNanos;
+    private volatile long delayNanos;
 
     /** The number of waiters of the first submission that have been passed on. */
     private int acceptedCount;
 
     /** {@code batchConsumer} must not retain its argument. */
     WaiterInbox(RunningClock clock, TimeSource time, Consumer<List<Waiter>> batchConsumer) {
-        this.clock = clock; this.time = time;
+        this.clock = clock;
+        this.time = time;
         this.batchConsumer = batchConsumer;
     }
 
@@ -48,8 +49,10 @@ private volatile long delayNanos;
         return backlogCount.get();
     }
 
-/** Returns the age of the oldest waiter that the last {@link #acceptWaiters} left, or 0. Thread-safe. */
-long getDelayNanos() { return delayNanos; }
+    /** Returns the age of the oldest waiter that the last {@link #acceptWaiters} left, or 0. Thread-safe. */
+    long getDelayNanos() {
+        return delayNanos;
+    }
 
     boolean isEmpty() {
         return submissions.isEmpty();

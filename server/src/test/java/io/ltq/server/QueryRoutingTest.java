@@ -253,7 +253,7 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 peer.member(),
                 new PeerLoad(
-                        new LoadReport(0, 0, 40_000, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0, 0));
+                        new LoadReport(0, 0, 40_000, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
         String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
                 .getHeader("Location");
         assertThat(executor.client().get(path).getJson().path("node").asText())

@@ -1,5 +1,4 @@
 package io.ltq.cluster.peer;
-import io.ltq.engine.spi.FetchPriority;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -7,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Scheduler;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
+import io.ltq.engine.spi.FetchPriority;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -116,7 +116,8 @@ final class BodyDownloader {
             int offset = requestedLength;
             int length = Math.min(CHUNK_BYTES, download.length() - offset);
             connection.sendMessage(
-                    output -> Frames.writeFrame(output, Frames.READ_BODY, download.bodyId(), offset, length), FetchPriority.URGENT);
+                    output -> Frames.writeFrame(output, Frames.READ_BODY, download.bodyId(), offset, length),
+                    FetchPriority.URGENT);
             requestedLength += length;
         }
     }

@@ -19,7 +19,7 @@ final class RequestBatch {
         RequestSender sender;
 
         /** The highest among the requests. */
- FetchPriority priority = FetchPriority.BULK;
+        FetchPriority priority = FetchPriority.BULK;
 
         Group(@Nullable Member owner) {
             this.owner = owner;
@@ -45,7 +45,9 @@ final class RequestBatch {
             unsentGroups.add(group);
         }
         group.slots.add(slot);
-        if (priority.compareTo(group.priority) < 0) { group.priority = priority; }
+        if (priority.compareTo(group.priority) < 0) {
+            group.priority = priority;
+        }
     }
 
     void sendRequests() {

@@ -122,7 +122,7 @@ final class RequestServer {
                     int startIndex = Frames.beginFrame(output, Frames.BODY_CHUNK);
                     Frames.endFrame(output.writeBytes(body, offset, length), startIndex);
                 },
-FetchPriority.URGENT);
+                FetchPriority.URGENT);
     }
 
     void readBodyRelease(ByteBuf input) {
@@ -144,7 +144,8 @@ FetchPriority.URGENT);
                     localFetcher.getBacklogCount(),
                     localFetcher.getOpenRequestCount(),
                     Runtime.getRuntime().maxMemory());
-            connection.sendMessage(output -> Frames.writeFrame(output, Frames.OCCUPANCY, occupancy), FetchPriority.BACKGROUND);
+            connection.sendMessage(
+                    output -> Frames.writeFrame(output, Frames.OCCUPANCY, occupancy), FetchPriority.BACKGROUND);
         }
     }
 
@@ -154,10 +155,13 @@ FetchPriority.URGENT);
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
                 if (session.localSession.hasPoolDelay()) {
-                    connection.sendMessage(output -> Frames.writeFrame(output, Frames.POOL_DELAY, session.id), FetchPriority.BACKGROUND);
+                    connection.sendMessage(
+                            output -> Frames.writeFrame(output, Frames.POOL_DELAY, session.id),
+                            FetchPriority.BACKGROUND);
                 }
                 connection.sendMessage(
-                        output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos), FetchPriority.NORMAL);
+                        output -> Frames.writeFrame(output, Frames.FAULT_DELAY, session.id, increaseNanos),
+                        FetchPriority.NORMAL);
             }
         }
     }
@@ -232,8 +236,7 @@ FetchPriority.URGENT);
                 followLinks(follower.selectLinks(requestNumber, result));
             }
             connection.sendMessage(
-                    output -> writeResult(output, requestNumber, result),
-                    RequestNumber.getPriority(requestNumber));
+                    output -> writeResult(output, requestNumber, result), RequestNumber.getPriority(requestNumber));
         }
 
         /** Runs on any thread. The executor learns of the links before it can find them in their document. */
@@ -268,7 +271,8 @@ FetchPriority.URGENT);
         /** Runs on any thread. */
         private void queueReturn(int requestNumber) {
             connection.sendMessage(
-                    output -> Frames.endFrame(output, beginReply(output, Frames.RETURNED, requestNumber)), FetchPriority.NORMAL);
+                    output -> Frames.endFrame(output, beginReply(output, Frames.RETURNED, requestNumber)),
+                    FetchPriority.NORMAL);
         }
 
         private void writeResult(ByteBuf output, int requestNumber, FetchResult result) {

@@ -1,5 +1,4 @@
 package io.ltq.server.admission;
-import java.util.HashMap;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -160,9 +159,12 @@ public final class AdmissionController implements AutoCloseable {
         return queues.selectEventLoop();
     }
 
-    /** Passes the seconds that a request loses at this node, and at each ready peer, to {@code listener} once per second. */
+    /** Passes the standing delays of this node and its ready peers, in seconds, to {@code listener} once per second. */
     public void addDelayListener(Member self, Consumer<Map<Member, Float>> listener) {
-        sampler.scheduleWithFixedDelay(() -> listener.accept(measureDelays(self)),
+        sampler.scheduleWithFixedDelay(
+                () -> listener.accept(Stream.concat(readyPeers.stream(), Stream.of(new Peer(self, getLoadReport())))
+                        .collect(Collectors.toMap(
+                                Peer::member, peer -> peer.report().delaySeconds()))),
                 1,
                 1,
                 TimeUnit.SECONDS);
@@ -208,18 +210,6 @@ public final class AdmissionController implements AutoCloseable {
     private LtqException refuseQuery(Refusal refusal) {
         refusalCounts.incrementAndGet(refusal.ordinal());
         return new LtqException(ErrorCode.BUSY, refusal.getDetail() + "; retry later");
-    }
-
-    /** Every round trip includes this node's own network, so the shortest is charged to it and any excess to the peer. */
-    private Map<Member, Float> measureDelays(Member self) {
-        Map<Member, PeerLoad> loads = sources.peerLoads().get();
-        long ownRoundTripNanos = loads.values().stream().mapToLong(PeerLoad::roundTripNanos).min().orElse(0);
-        Map<Member, Float> delays = new HashMap<>();
-        delays.put(self, Math.max(getLoadReport().delaySeconds(), ownRoundTripNanos / 2e9f));
-        listReadyPeers(loads).forEach(peer -> delays.put(peer.member(), peer.report().delaySeconds()));
-        loads.forEach((member, load) -> delays.computeIfPresent(
-                member, (key, seconds) -> Math.max(seconds, (load.roundTripNanos() - ownRoundTripNanos) / 2e9f)));
-        return delays;
     }
 
     private void runSampler() {

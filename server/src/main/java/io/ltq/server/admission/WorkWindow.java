@@ -34,7 +34,7 @@ final class WorkWindow {
     /** Work becomes load a second or two after its admission, so faster changes overshoot. */
     private static final double MAX_GROWTH_PER_SECOND = 0.1;
 
-    private static final double MAX_DECREASE_PER_SECOND = 0.2;
+    private static final double MAX_DECREASE_PER_SECOND = 0.4;
 
     /** An unused window returns to its initial size, since caches and connections expire. */
     private static final double DECAY_PER_SECOND = 0.01;

@@ -31,7 +31,8 @@ final class MemberWeights {
 
     /** Adapts each weight to the samples since the last call. The largest weight is always 1. */
     void adjustWeights() {
-        double medianDelay = findMedian(delaysByNodeId.values().stream().map(MemberWeights::findMedian).toList());
+        double medianDelay = findMedian(
+                delaysByNodeId.values().stream().map(MemberWeights::findMedian).toList());
         Map<String, Double> weights = new HashMap<>();
         delaysByNodeId.forEach((nodeId, delays) ->
                 weights.put(nodeId, adjustWeight(getWeight(nodeId), medianDelay / findMedian(delays))));
@@ -64,6 +65,10 @@ final class MemberWeights {
 
     /** Returns the lower of two middle values, so that the faster of two nodes is the reference; 0 without values. */
     private static double findMedian(Collection<Double> values) {
-        return values.stream().sorted().skip(Math.max(0, values.size() - 1) / 2).findFirst().orElse(0.0);
+        return values.stream()
+                .sorted()
+                .skip(Math.max(0, values.size() - 1) / 2)
+                .findFirst()
+                .orElse(0.0);
     }
 }

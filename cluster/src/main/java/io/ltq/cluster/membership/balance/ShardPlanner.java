@@ -41,7 +41,7 @@ public final class ShardPlanner {
     private final long[] requestCounts = new long[SHARD_COUNT];
     private int sampledLayoutVersion;
     private int sampleCount;
- private int roundingOffset;
+    private int roundingOffset;
     private @Nullable Plan plan;
 
     public ShardDemand getDemand() {
@@ -50,7 +50,8 @@ public final class ShardPlanner {
 
     /** Takes one sample of the members' delays, in seconds; expected once per second. A change of owners restarts the round. */
     public void recordDelays(ClusterView view, Map<Member, Float> delays) {
-        if (view.layout().version() != sampledLayoutVersion || !view.layout().futureShards().equals(view.layout().shards())) {
+        if (view.layout().version() != sampledLayoutVersion
+                || !view.layout().futureShards().equals(view.layout().shards())) {
             sampledLayoutVersion = view.layout().version();
             sampleCount = 0;
             weights.discardSamples();
@@ -72,9 +73,11 @@ public final class ShardPlanner {
     private void endRound(ClusterView view) {
         Layout layout = view.layout();
         boolean isLoaded = demand.drainCounts(requestCounts) >= MIN_REQUESTS_PER_SAMPLE * SAMPLES_PER_ROUND;
-        long countPerMember = Arrays.stream(requestCounts).sum() / Math.max(1, layout.registrations().size());
+        long countPerMember = Arrays.stream(requestCounts).sum()
+                / Math.max(1, layout.registrations().size());
         // An existing table is revised at any load: this node runs few queries if it is the slow one.
-        if (countPerMember >= MIN_REQUESTS_PER_MEMBER && (isLoaded || !layout.shards().ranges().isEmpty())) {
+        if (countPerMember >= MIN_REQUESTS_PER_MEMBER
+                && (isLoaded || !layout.shards().ranges().isEmpty())) {
             weights.adjustWeights();
             planTable(view);
         } else {

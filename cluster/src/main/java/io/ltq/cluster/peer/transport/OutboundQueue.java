@@ -1,7 +1,7 @@
 package io.ltq.cluster.peer.transport;
-import io.ltq.engine.spi.FetchPriority;
 
 import io.ltq.cluster.peer.PeerCounter;
+import io.ltq.engine.spi.FetchPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -70,7 +70,7 @@ final class OutboundQueue {
                 backlog.add(message);
             }
             hasForegroundMessage |= !priority.isBackground();
-if (priority == FetchPriority.URGENT || !hasTimedFlush || !backlog.isEmpty()) {
+            if (priority == FetchPriority.URGENT || !hasTimedFlush || !backlog.isEmpty()) {
                 requestFlush();
             }
         } finally {

@@ -1,7 +1,7 @@
 package io.ltq.cluster.peer.transport;
-import io.ltq.engine.spi.FetchPriority;
 
 import io.ltq.cluster.Member;
+import io.ltq.engine.spi.FetchPriority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -82,7 +82,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     Optional<PeerLoad> getPeerLoad() {
         return Optional.ofNullable(getStallNanos() == 0 ? loadReport : null)
-                .map(report -> new PeerLoad(report, pathDelay.getDelayNanos(), pathDelay.getRoundTripNanos()));
+                .map(report -> new PeerLoad(report, pathDelay.getDelayNanos()));
     }
 
     void close() {
@@ -188,7 +188,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
                         Frames.writeFrame(output, Frames.CLOCK_DIFFERENCE, differenceNanos);
                     }
                 },
-FetchPriority.BACKGROUND);
+                FetchPriority.BACKGROUND);
     }
 
     private void writeHeartbeat(ByteBuf output) {

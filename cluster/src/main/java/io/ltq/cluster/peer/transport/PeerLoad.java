@@ -5,6 +5,5 @@ package io.ltq.cluster.peer.transport;
  *
  * @param report the payload of the peer's latest heartbeat, which is opaque to the transport
  * @param queueingDelayNanos how much longer than on an idle path the peer's recent batches took to be read here
- * @param roundTripNanos the transit times of the latest batches in both directions, or 0 if unknown
  */
-public record PeerLoad(byte[] report, long queueingDelayNanos, long roundTripNanos) {}
+public record PeerLoad(byte[] report, long queueingDelayNanos) {}
