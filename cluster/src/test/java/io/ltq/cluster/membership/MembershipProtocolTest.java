@@ -43,6 +43,24 @@ class MembershipProtocolTest {
     }
 
     @Test
+    void standbyPermitsAreUnusedForOneSecondBeforeTheyPassToTheSuccessor() {
+        SimulatedNode owner = cluster.getNode(2);
+        LeaseAuthority authority = owner.getProtocol().getAuthority();
+        int pod = IntStream.range(0, SimulatedSender.POD_COUNT)
+                .filter(index -> owner.getOwnerPermitCount(index) == 10)
+                .findFirst()
+                .orElseThrow();
+        int shard = SimulatedSender.getShard(pod, POLICY);
+        owner.kill();
+        simulation.runUntil(() -> authority.getPermitCount(shard, owner.getNanos()) <= 7);
+
+        assertThat(authority.getPermitCount(shard, owner.getNanos())).isEqualTo(7);
+        assertThat(simulation.runUntil(
+                        () -> cluster.listRunningNodes().stream().anyMatch(node -> node.getOwnerPermitCount(pod) > 0)))
+                .isGreaterThan(ofSeconds(1));
+    }
+
+    @Test
     void permitIsHeldBackUntilPausedOwnerRejoins() {
         cluster.getNode(2).pauseProcess(ofSeconds(10));
 
