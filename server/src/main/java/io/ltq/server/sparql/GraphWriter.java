@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import org.apache.jena.graph.NodeFactory;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -49,24 +50,32 @@ final class GraphWriter {
         }
     }
 
-    /** Writes the plain form, because the abbreviated one nests linked resources until the stack overflows. */
     private static void writeRdfXml(Stream<Triple> triples, OutputStream output) {
         Graph graph = GraphFactory.createDefaultGraph();
-        triples.forEach(graph::add);
-        RDFWriter writer = RDFWriter.source(graph)
-                .format(RDFFormat.RDFXML_PLAIN)
-                .set(SysRIOT.sysRdfWriterProperties, RDF_XML_PROPERTIES)
-                .build();
+        Graph predicates = GraphFactory.createDefaultGraph();
+        Node placeholder = NodeFactory.createBlankNode();
+        triples.forEach(triple -> {
+            graph.add(triple);
+            predicates.add(placeholder, triple.getPredicate(), placeholder);
+        });
         try {
             // Jena rejects a predicate only when it gets there, by which time a response would have begun.
-            writer.output(OutputStream.nullOutputStream());
+            writePlainRdfXml(predicates, OutputStream.nullOutputStream());
         } catch (InvalidPropertyURIException e) {
             throw new LtqException(
                     ErrorCode.NOT_ACCEPTABLE,
                     "RDF/XML cannot represent the predicate " + e.getMessage() + "; request another format",
                     e);
         }
-        writer.output(output);
+        writePlainRdfXml(graph, output);
+    }
+
+    /** Writes the plain form, because the abbreviated one nests linked resources until the stack overflows. */
+    private static void writePlainRdfXml(Graph graph, OutputStream output) {
+        RDFWriter.source(graph)
+                .format(RDFFormat.RDFXML_PLAIN)
+                .set(SysRIOT.sysRdfWriterProperties, RDF_XML_PROPERTIES)
+                .output(output);
     }
 
     /** Writes one node object per subject. Jena's writer takes quadratic time in the number of a property's values. */
