@@ -40,7 +40,11 @@ final class Advice {
             suggestions.add("To read more documents, raise --max-documents.");
         }
         if (hasReason(end, Reason.DEADLINE)) {
-            suggestions.add("To read more documents, raise --timeout-ms. " + (isRemote ? "A pod is asked for at most 10 a second." : "For a server of your own, also raise --request-rate (default: 10 a second for each pod)."));
+            suggestions.add(
+                    "To read more documents, raise --timeout-ms. "
+                            + (isRemote
+                                    ? "A pod is asked for at most 10 a second."
+                                    : "For a server of your own, also raise --request-rate (default: 10 a second for each pod)."));
         }
         Reachability.Rule rule = accepted.reachability().rule();
         // An aggregate over no solution has one row.
