@@ -11,7 +11,7 @@ following. Except for the results in docs/comparison.md, times are single runs o
 | Source pruning left on | Short 2 ended with 0 rows after 1 request, in the default configuration too | Removed. It now traverses, but has no row after 120 s |
 | Only bind and blocking hash joins removed | A homepage of 17,157 requests had not ended after 98 s of CPU. The plan had six nested loops, two of them cross products | `join-tuning.js`. It then ends with ltq's 702 rows, in 48 s on an idle machine |
 
-**Goals: 50 times less CPU, the first row 5 times sooner, the end twice as soon.** In the [figures](../docs/comparison.md), the end
+**Goals: 50 times less CPU, the first row 5 times sooner, the end twice as soon.** In the runs without a limit for Comunica (below), the end
 meets its goal always, the first row only when cold on a saturated machine, and CPU time never. Turning off the optimizing compiler more
 than halves the CPU time of the first homepage, and costs more from the fifth on.
 
@@ -19,6 +19,30 @@ than halves the CPU time of the first homepage, and costs more from the fifth on
 document takes 1.6 s of CPU against Comunica's 0.2 s. Class loading is the cause; the command now avoids half of it with a
 [class archive](interface-timings.md).
 
-**Time on the pod limit.** The engine has no switch that disables the limit, and should have none. Pod patterns that
-make each document a pod have that effect on the simulator alone. The difference in the end time is 69 of 76 s for
+**Time on the pod limit.** Before `--request-rate` existed, pod patterns that
+made each document a pod disabled the limit on the simulator. The difference in the end time is 69 of 76 s for
 short 3, whose forums all lie under one limit.
+
+## Without a limit for Comunica
+
+At 0345dc5, on JDK 17 and without the process's start, Comunica sent one pod up to 263 requests in a second and ended sooner on 14
+of 15 templates: discover 1 in 2.1 s against 5.2, and short 3 in 16.4 against 76.4. Homepages, as ltq's seconds and Comunica's:
+
+| Homepage | First row | End | CPU |
+| --- | --- | --- | --- |
+| The first | 1.6, 6.0 | 5.6, 47.9 | 12.2, 60.8 |
+| Mean of the fourth to sixth | 0.5, 1.6 | 4.3, 40.0 | 1.75, 47.5 |
+| The first, on a saturated machine (922d6fa) | 2.2, 11.1 | 6.1, 69.1 | 14.4, 88.8 |
+| The same, ltq without the optimizing compiler | 1.5 | 5.6 | 6.1 |
+
+## The same limit for both
+
+`pod-limiter.js` gives Comunica ltq's permit rule. A limiter that counts from the send would be faster for either engine, but
+bounds no arrivals. Times now include the process's start, so that moving work into a constructor gains nothing.
+
+The limit explained nearly all of the gap. In single runs the command still lost discover 1, discover 6 and short 4, by 0.02-0.28 s,
+because of its [start](first-query.md). The guess that waiting requests would occupy Comunica's 256 iterators was wrong: short 3
+took 78.4 s with them and 78.7 s with the 4,096 that it now has.
+
+ltq's default rule answers short 1 and short 5 from two documents in 0.7 s. It finds only 10 of the 11 rows of short 3, so the
+comparison keeps `solid`.

@@ -141,3 +141,20 @@ runs of each query after a warm-up, on three nodes that shared a busy 32-core ma
 | --- | --- | --- | --- |
 | `homepage.rq` | 107 ms (72-162) | 3.5-4.1 s | 50 |
 | `authoritative-homepage.rq` | 229 ms (182-281) | 3.7-4.0 s | 47, without three behind redirects |
+
+## c1a6b36 against f72c94a
+
+Three alternating runs on JDK 25, with the seeds of [the comparison](../docs/comparison.md). The load on the other cores was higher beside c1a6b36.
+
+| Case | f72c94a | c1a6b36 |
+| --- | --- | --- |
+| Small homepage, command | 4.84, 4.08, 4.22 | 3.86, 3.74, 3.76 |
+| Small homepage, `/v1` | 3.11, 3.12, 3.12 | 3.11, 3.10, 3.11 |
+| Hub, command with `--server` | 15.6, 14.1, 15.8 | 12.5, 12.3, 12.4 |
+| Hub, `/v1` | 11.7, 10.8, 12.3 | 11.7, 11.9, 11.5 |
+| Hub, Java client | 9.5, 10.0, 9.3 | 12.4, 12.2, 11.3 |
+| 200,000 rows, `/v1` | 0.62, 0.68, 0.61 | 0.73, 0.65, 0.72 |
+| 200,000 rows, RDF/XML | 1.30, 1.27, 1.45 | 2.25, 2.43, 2.40 |
+
+RDF/XML was written twice, to refuse an invalid predicate before the first byte. The first pass now has one triple per predicate.
+The hub's cases run in the listed order: f72c94a's cluster gets faster with each, and c1a6b36's does not. The cause is not established.
