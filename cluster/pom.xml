@@ -47,7 +47,7 @@
 
   <build>
     <plugins>
-      <!-- The system tests simulate a power loss with the same classes. -->
+      <!-- The system tests simulate a power loss and the coordinators with the same classes. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -59,6 +59,8 @@
               <includes>
                 <include>**/VolatileDisk.class</include>
                 <include>record_syncs.c</include>
+                <include>**/membership/Simulation*.class</include>
+                <include>**/membership/SimulatedCoordinator*.class</include>
               </includes>
               <!-- Their dependency must also resolve with -Dmaven.test.skip. -->
               <skip>false</skip>

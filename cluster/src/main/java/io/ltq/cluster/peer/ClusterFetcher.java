@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     private final Cache<ByteBuffer, byte[]> largeBodies;
     private final RequestRouter router;
     private final PeerNetwork<FetchEndpoint> network;
+    private final AtomicLong nextSessionId = new AtomicLong();
     private int port;
 
     private ClusterFetcher(
@@ -72,7 +74,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
 
     @Override
     public FetchSession openSession(FetchContext fetchContext, FetchListener listener) {
-        ClusterSession session = new ClusterSession(fetchContext, listener, router, localFetcher, context.time());
+        ClusterSession session = new ClusterSession(
+                nextSessionId.getAndIncrement(), fetchContext, listener, router, localFetcher, context.time());
         router.addSession(session);
         return session;
     }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One query's requests to all owners. Thread-safe, because any event loop may route a request again. */
 final class ClusterSession implements FetchSession {
-    private static final AtomicLong NEXT_ID = new AtomicLong();
 
     /** The holder id of the local fetcher. Those of connections are positive. */
     private static final int LOCAL_HOLDER = -1;
@@ -26,7 +25,7 @@ final class ClusterSession implements FetchSession {
     /** A slow network removes no member, so it can last indefinitely and must not suspend deadlines without bound. */
     private static final long MAX_NETWORK_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
-    private final long id = NEXT_ID.getAndIncrement();
+    private final long id;
     private final FetchListener listener;
     private final RequestRouter router;
     private final TimeSource time;
@@ -52,12 +51,14 @@ final class ClusterSession implements FetchSession {
     private long recordedLocalDelayNanos;
 
     ClusterSession(
+            long id,
             FetchContext context,
             FetchListener listener,
             RequestRouter router,
             LocalFetcher localFetcher,
             TimeSource time) {
         this.context = context;
+        this.id = id;
         this.listener = listener;
         this.router = router;
         this.time = time;

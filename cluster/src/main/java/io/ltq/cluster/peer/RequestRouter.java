@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class RequestRouter {
     private final SenderLookup senders;
     private final long maxCacheBytes;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
+    private final AtomicInteger lastHolderId = new AtomicInteger();
     private volatile PolicyState policyState;
 
     RequestRouter(TransportContext context, SenderLookup senders, long maxCacheBytes) {
@@ -45,6 +47,11 @@ final class RequestRouter {
         this.senders = senders;
         this.maxCacheBytes = maxCacheBytes;
         this.policyState = new PolicyState(membership.getPolicy(), maxCacheBytes);
+    }
+
+    /** Returns a positive id that no other sender of this node has. */
+    int createHolderId() {
+        return lastHolderId.incrementAndGet();
     }
 
     void addSession(ClusterSession session) {

@@ -20,7 +20,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * loop. The others are thread-safe.
  */
 final class RequestSender {
-    private static final AtomicInteger LAST_HOLDER_ID = new AtomicInteger();
 
     /** A message is encoded whole, so its size adds to the buffer memory that a slow owner can occupy. */
     private static final int MAX_REQUESTS_PER_MESSAGE = 128;
@@ -43,7 +41,7 @@ final class RequestSender {
     private final RequestRouter router;
     private final BodyDownloader bodyDownloader;
     private final FetchCodec codec = new FetchCodec();
-    private final int holderId = LAST_HOLDER_ID.incrementAndGet();
+    private final int holderId;
     private final RequestWindow window;
 
     /** The sessions whose context the owner has; used only while writing frames. */
@@ -62,6 +60,7 @@ final class RequestSender {
         this.connection = connection;
         this.context = context;
         this.router = router;
+        this.holderId = router.createHolderId();
         this.bodyDownloader = bodyDownloader;
         this.window = new RequestWindow(context.countPeers());
         this.lastTickMillis = readClockMillis();

@@ -60,7 +60,7 @@ final class RequestServer {
         this.context = context;
         this.localFetcher = localFetcher;
         this.shardFunction = shardFunction;
-        this.history = new ResultHistory(context);
+        this.history = new ResultHistory(context, connection.getAllocator());
     }
 
     void recordResults(ByteBuf batch) {

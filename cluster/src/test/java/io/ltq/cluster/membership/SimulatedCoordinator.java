@@ -1,8 +1,10 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,12 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** An in-memory store whose requests and responses are delayed, reordered and, for a disconnected client, lost. */
-final class SimulatedCoordinator {
+public final class SimulatedCoordinator {
     private final Simulation simulation;
     private final Map<Integer, StoredHeartbeat> heartbeats = new HashMap<>();
     private ClusterView view;
@@ -23,7 +26,7 @@ final class SimulatedCoordinator {
     private long heartbeatReadCount;
     private long writeCount;
 
-    SimulatedCoordinator(Simulation simulation, FetchPolicy policy) {
+    public SimulatedCoordinator(Simulation simulation, FetchPolicy policy) {
         this.simulation = simulation;
         this.view = ClusterView.createEmpty("cluster", policy);
     }
@@ -51,7 +54,30 @@ final class SimulatedCoordinator {
     }
 
     ClusterStore createClient(Executor clientThread, Supplier<Duration> requestDelay, BooleanSupplier connected) {
-        return new Client(clientThread, requestDelay, connected);
+        return new Client(
+                request -> transmitMessage(connected, requestDelay.get(), request),
+                response -> transmitMessage(connected, Duration.ZERO, () -> clientThread.execute(response)));
+    }
+
+    /** Creates a node's membership with default settings. The two paths carry its messages, and may lose them. */
+    public ZooKeeperMembership createMembership(
+            Member self,
+            TimeSource time,
+            ScheduledExecutorService thread,
+            Executor requestPath,
+            Executor responsePath) {
+        return new ZooKeeperMembership(
+                new JoinPlanner(self, view.policy().policy(), MembershipConfig.DEFAULT),
+                time,
+                thread,
+                membership ->
+                        new Client(requestPath, response -> responsePath.execute(() -> thread.execute(response))));
+    }
+
+    private void transmitMessage(BooleanSupplier connected, Duration minDelay, Runnable delivery) {
+        if (connected.getAsBoolean()) {
+            simulation.schedule(minDelay.plus(simulation.drawDuration(maxDelayMillis)), delivery);
+        }
     }
 
     private boolean isCurrent(ClusterView expected) {
@@ -64,14 +90,12 @@ final class SimulatedCoordinator {
     }
 
     private final class Client implements ClusterStore {
-        private final Executor clientThread;
-        private final Supplier<Duration> requestDelay;
-        private final BooleanSupplier connected;
+        private final Executor requestPath;
+        private final Executor responsePath;
 
-        Client(Executor clientThread, Supplier<Duration> requestDelay, BooleanSupplier connected) {
-            this.clientThread = clientThread;
-            this.requestDelay = requestDelay;
-            this.connected = connected;
+        Client(Executor requestPath, Executor responsePath) {
+            this.requestPath = requestPath;
+            this.responsePath = responsePath;
         }
 
         @Override
@@ -122,17 +146,11 @@ final class SimulatedCoordinator {
 
         private <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {
             CompletableFuture<T> response = new CompletableFuture<>();
-            transmitMessage(requestDelay.get(), () -> {
+            requestPath.execute(() -> {
                 T result = operation.get();
-                transmitMessage(Duration.ZERO, () -> clientThread.execute(() -> response.complete(result)));
+                responsePath.execute(() -> response.complete(result));
             });
             return response;
-        }
-
-        private void transmitMessage(Duration minDelay, Runnable delivery) {
-            if (connected.getAsBoolean()) {
-                simulation.schedule(minDelay.plus(simulation.drawDuration(maxDelayMillis)), delivery);
-            }
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /** A seeded discrete-event scheduler. */
-final class Simulation {
+public final class Simulation {
     private static final Duration CONDITION_TIMEOUT = Duration.ofSeconds(60);
 
     private record Event(long nanos, long sequenceNumber, Runnable action) {}
@@ -19,7 +19,7 @@ final class Simulation {
     private long nowNanos;
     private long eventCount;
 
-    Simulation(long seed) {
+    public Simulation(long seed) {
         this.seed = seed;
         this.random = new Random(seed);
     }
@@ -28,23 +28,23 @@ final class Simulation {
         return seed;
     }
 
-    Random getRandom() {
+    public Random getRandom() {
         return random;
     }
 
-    long getNanos() {
+    public long getNanos() {
         return nowNanos;
     }
 
-    Duration drawDuration(int maxMillis) {
+    public Duration drawDuration(int maxMillis) {
         return Duration.ofNanos(random.nextLong(Duration.ofMillis(maxMillis).toNanos()));
     }
 
-    void schedule(Duration delay, Runnable action) {
+    public void schedule(Duration delay, Runnable action) {
         events.add(new Event(nowNanos + delay.toNanos(), eventCount++, action));
     }
 
-    void runFor(Duration duration) {
+    public void runFor(Duration duration) {
         long endNanos = nowNanos + duration.toNanos();
         while (!events.isEmpty() && events.peek().nanos() <= endNanos) {
             Event event = events.remove();
@@ -55,7 +55,7 @@ final class Simulation {
     }
 
     /** Returns the simulated time that passed until {@code condition} held. */
-    Duration runUntil(BooleanSupplier condition) {
+    public Duration runUntil(BooleanSupplier condition) {
         long startNanos = nowNanos;
         while (!condition.getAsBoolean()) {
             if (nowNanos - startNanos > CONDITION_TIMEOUT.toNanos()) {

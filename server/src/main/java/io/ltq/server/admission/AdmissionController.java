@@ -12,9 +12,10 @@ import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -73,7 +74,7 @@ public final class AdmissionController implements AutoCloseable {
     private final WorkThrottle throttle;
     private final OverloadClock overloadClock = new OverloadClock();
     private final LoadSources sources;
-    private final Map<Ticket, QueryHandle> runningQueries = new ConcurrentHashMap<>();
+    private final Map<Ticket, QueryHandle> runningQueries = Collections.synchronizedMap(new LinkedHashMap<>());
     private final ScheduledExecutorService sampler;
     private final AtomicLongArray refusalCounts = new AtomicLongArray(Refusal.values().length);
     private volatile List<Peer> readyPeers = List.of();
@@ -227,8 +228,7 @@ public final class AdmissionController implements AutoCloseable {
 
     private void sampleQueries() {
         // The map's lock orders each update before the release of its ticket.
-        runningQueries
-                .keySet()
+        List.copyOf(runningQueries.keySet())
                 .forEach(key -> runningQueries.computeIfPresent(key, (ticket, query) -> {
                     policy.recordUsage(ticket, QueryUsage.measureQuery(query));
                     return query;

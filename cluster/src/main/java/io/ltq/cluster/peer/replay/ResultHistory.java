@@ -24,9 +24,9 @@ public final class ResultHistory {
     private final TransportContext context;
     private final FrameHistory frames;
 
-    public ResultHistory(TransportContext context) {
+    public ResultHistory(TransportContext context, ByteBufAllocator allocator) {
         this.context = context;
-        frames = new FrameHistory(ByteBufAllocator.DEFAULT, context.time().getNanos());
+        frames = new FrameHistory(allocator, context.time().getNanos());
     }
 
     /** Records the frame of requests whose payload starts at the reader index of {@code input}. */

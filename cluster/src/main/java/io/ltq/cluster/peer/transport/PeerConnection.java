@@ -3,6 +3,7 @@ package io.ltq.cluster.peer.transport;
 import io.ltq.cluster.Member;
 import io.ltq.engine.spi.FetchPriority;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -61,6 +62,10 @@ public final class PeerConnection extends ByteToMessageDecoder {
     /** Queues {@code message} behind the earlier ones. Its {@code priority} bounds its wait for a batch. */
     public void sendMessage(OutboundMessage message, FetchPriority priority) {
         outbound.addMessage(message, priority);
+    }
+
+    public ByteBufAllocator getAllocator() {
+        return channel.alloc();
     }
 
     /** Runs {@code task} on the event loop of this connection. */

@@ -1,0 +1,56 @@
+package io.ltq.system.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.system.simulation.ClusterSimulation.Result;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** {@code -Dltq.firstSeed=N -Dltq.seedCount=1} repeats a failed seed. */
+@EnabledIf(
+        value = "io.ltq.fetch.Transports#isEpoll",
+        disabledReason = "the simulated sockets report Linux's error numbers")
+class ClusterSimulationTest {
+    @Test
+    void keepsPromises() {
+        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 4));
+    }
+
+    @Test
+    @Tag("slow")
+    void keepsPromisesWithManySeeds() {
+        assertThat(runSeeds(0, 200))
+                .extracting(Result::counts)
+                .anyMatch(counts -> counts.takeoverCount() > 0)
+                .anyMatch(counts -> counts.busyCount() > 0);
+    }
+
+    @Test
+    void producesSameTraceForSameSeed() {
+        List<Result> results = LongStream.of(0, 1, 0)
+                .parallel()
+                .mapToObj(ClusterSimulation::runSeed)
+                .toList();
+
+        assertThat(results.get(2)).isEqualTo(results.get(0));
+        assertThat(results.get(1).traceHash()).isNotEqualTo(results.get(0).traceHash());
+    }
+
+    private static List<Result> runSeeds(long firstSeed, long seedCount) {
+        List<Result> results = LongStream.range(firstSeed, firstSeed + seedCount)
+                .parallel()
+                .mapToObj(ClusterSimulation::runSeed)
+                .toList();
+        assertThat(results.stream()
+                        .filter(result -> !result.violations().isEmpty())
+                        .map(Result::describeViolations))
+                .isEmpty();
+        assertThat(results)
+                .extracting(Result::counts)
+                .allMatch(counts -> counts.endedCount() > 0 && counts.podRequestCount() > 0);
+        return results;
+    }
+}

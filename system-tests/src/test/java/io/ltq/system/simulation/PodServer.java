@@ -1,0 +1,174 @@
+package io.ltq.system.simulation;
+
+import io.ltq.cluster.membership.Simulation;
+import io.ltq.fetch.Transports;
+import io.ltq.system.simulation.os.Host;
+import io.ltq.system.simulation.os.SimulatedProcess;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One origin of the {@link World}, behind Netty's HTTP/1.1 or HTTP/2 codec. A request arrives when this process reads it. */
+final class PodServer {
+    /** A token is the user's name, a full stop, and padding to the size of a JWT. */
+    private static final Pattern AUTHORIZATION = Pattern.compile("Bearer ([^.]+)\\..*");
+
+    private static final int TOKEN_PADDING_BYTES = 900;
+
+    final Host host;
+
+    private final Simulation simulation;
+    private final World world;
+    private final PodRecord record;
+    private final boolean http2;
+    private final int maxResponseMillis;
+    private SimulatedProcess process;
+
+    PodServer(Simulation simulation, Host host, World world, PodRecord record, boolean http2) {
+        this.simulation = simulation;
+        this.host = host;
+        this.world = world;
+        this.record = record;
+        this.http2 = http2;
+        maxResponseMillis = simulation.getRandom().nextBoolean() ? 20 : 400;
+        process = startProcess();
+    }
+
+    static String createToken(String user) {
+        return user + "." + "X".repeat(TOKEN_PADDING_BYTES);
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    void restartProcess() {
+        process.kill();
+        process = startProcess();
+    }
+
+    private SimulatedProcess startProcess() {
+        SimulatedProcess started = new SimulatedProcess(host);
+        EventLoop thread = started.createThread();
+        started.runMain(() -> new ServerBootstrap()
+                .group(thread)
+                .channelFactory((ChannelFactory<ServerChannel>) Transports.getSocketFactory(thread)::createServerSocket)
+                .childHandler(createInitializer(this::addProtocolHandlers))
+                .bind(host.getAddress(), World.PORT)
+                .awaitUninterruptibly());
+        return started;
+    }
+
+    private void addProtocolHandlers(ChannelPipeline pipeline) {
+        if (http2) {
+            pipeline.addLast(
+                    // Netty counts resets on the real clock.
+                    Http2FrameCodecBuilder.forServer()
+                            .decoderEnforceMaxRstFramesPerWindow(0, 0)
+                            .build(),
+                    new Http2MultiplexHandler(createInitializer(stream ->
+                            stream.addLast(new Http2StreamFrameToHttpObjectCodec(true), new RequestHandler()))));
+        } else {
+            pipeline.addLast(new HttpServerCodec());
+        }
+        pipeline.addLast(new RequestHandler());
+    }
+
+    private static ChannelHandler createInitializer(Consumer<ChannelPipeline> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                initializer.accept(channel.pipeline());
+            }
+        };
+    }
+
+    private FullHttpResponse createResponse(World.Location location, HttpHeaders requestHeaders) {
+        Matcher authorization = AUTHORIZATION.matcher(requestHeaders.get("authorization", ""));
+        String user = authorization.matches() ? authorization.group(1) : null;
+        World.Visibility visibility = world.getVisibility(location);
+        if (visibility == World.Visibility.ABSENT) {
+            return createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]);
+        }
+        if (visibility == World.Visibility.PRIVATE && user == null) {
+            return createResponse(HttpResponseStatus.UNAUTHORIZED, new byte[0]);
+        }
+        Document document = world.createDocument(location, user, simulation.getNanos());
+        byte[] body = document.encodeTurtle();
+        record.recordBody(body, new PodRecord.Served(document, simulation.getNanos()));
+        String entityTag = "\"" + Arrays.hashCode(body) + "\"";
+        FullHttpResponse response = entityTag.equals(requestHeaders.get("if-none-match"))
+                ? createResponse(HttpResponseStatus.NOT_MODIFIED, new byte[0])
+                : createResponse(HttpResponseStatus.OK, body);
+        response.headers().set("content-type", "text/turtle").set("etag", entityTag);
+        if (visibility == World.Visibility.PUBLIC) {
+            response.headers().set("cache-control", "public, max-age=" + World.MAX_AGE_SECONDS);
+        } else {
+            response.headers()
+                    .set("cache-control", "max-age=" + World.MAX_AGE_SECONDS)
+                    .set("vary", "Authorization");
+        }
+        return response;
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, byte[] body) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
+            HttpUtil.setContentLength(response, body.length);
+        }
+        return response;
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+            World.Location location = World.Location.parseUrl(request.uri());
+            String senderAddress = ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
+            record.recordArrival(
+                    location.pod(), new PodRecord.Arrival(Duration.ofNanos(simulation.getNanos()), senderAddress));
+            if (!world.isStalled(location.pod())) {
+                FullHttpResponse response = createResponse(location, request.headers());
+                context.executor()
+                        .schedule(
+                                () -> context.writeAndFlush(response),
+                                simulation.drawDuration(maxResponseMillis).toNanos(),
+                                TimeUnit.NANOSECONDS);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                context.fireExceptionCaught(cause);
+            }
+        }
+    }
+}

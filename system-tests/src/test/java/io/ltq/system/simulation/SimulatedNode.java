@@ -1,0 +1,174 @@
+package io.ltq.system.simulation;
+
+import com.google.common.collect.ImmutableList;
+import io.ltq.api.QueryRequest;
+import io.ltq.cluster.Member;
+import io.ltq.cluster.log.LogStoreConfig;
+import io.ltq.cluster.membership.ZooKeeperMembership;
+import io.ltq.cluster.peer.ClusterFetcher;
+import io.ltq.cluster.peer.LocalFetcher;
+import io.ltq.cluster.peer.PeerConfig;
+import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.QueryHandle;
+import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.server.admission.AdmissionController;
+import io.ltq.server.admission.LoadReport;
+import io.ltq.server.admission.LoadSources;
+import io.ltq.server.admission.Machine;
+import io.ltq.server.admission.Submission;
+import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.ClusterAccess;
+import io.ltq.server.directory.IdReservation;
+import io.ltq.server.directory.LocalQueries;
+import io.ltq.server.directory.PartitionDetector;
+import io.ltq.server.directory.QueryDirectory;
+import io.ltq.server.directory.QueryLauncher;
+import io.ltq.server.directory.QueryRecorder;
+import io.ltq.server.directory.Readiness;
+import io.ltq.system.simulation.os.Host;
+import io.ltq.system.simulation.os.SimulatedProcess;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleUnaryOperator;
+
+/** One node process, assembled from the production classes as in {@code io.ltq.server.Node}, without the HTTP API and BookKeeper. */
+final class SimulatedNode {
+    private static final int PEER_PORT = 7001;
+    private static final int CORE_COUNT = 3;
+    private static final int MIB = 1 << 20;
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+
+    // The default sizes depend on the machine that runs the test.
+    private static final FetchConfig FETCH_CONFIG = new FetchConfig(
+            64 * MIB,
+            32 * MIB,
+            10_000,
+            FetchConfig.DEFAULT.maxFlushInterval(),
+            FetchConfig.DEFAULT.hedgeDelay(),
+            List.of());
+    private static final EngineConfig ENGINE_CONFIG = new EngineConfig(
+            256 * MIB,
+            800 * MIB,
+            EngineConfig.DEFAULT.maxQueryCpuTime(),
+            64 * MIB,
+            EngineConfig.DEFAULT.linkPriority());
+
+    final Member member;
+    final SimulatedProcess process;
+    final ZooKeeperMembership membership;
+    final Readiness readiness;
+    final AdmissionController admission;
+    final QueryDirectory directory;
+    final EventLoop apiThread;
+
+    private final QueryLauncher launcher;
+    private final LocalQueries localQueries;
+
+    /** To be called from {@link SimulatedProcess#runMain}. */
+    SimulatedNode(ClusterSimulation cluster, Host host, SimulatedProcess process) throws IOException {
+        this.process = process;
+        Random random = cluster.simulation.getRandom();
+        member = new Member(
+                "node-" + host.getAddress(), random.nextLong(Long.MAX_VALUE), host.getAddress(), PEER_PORT, 0, "");
+        apiThread = process.createThread();
+        EventLoopGroup networkLoops = process.createThreads(CORE_COUNT - 1);
+        EventLoop queryLoop = process.createThread();
+        EventLoop workers = process.createThread();
+
+        membership = cluster.coordinator.createMembership(
+                member,
+                process,
+                process.createThread(),
+                request -> cluster.network.sendPacket(host, cluster.coordinatorHost, request),
+                response -> cluster.network.sendPacket(cluster.coordinatorHost, host, response));
+        PodFetcher podFetcher = new PodFetcher(FETCH_CONFIG, membership::getPolicy, membership, networkLoops, process);
+        ClusterFetcher fetcher = ClusterFetcher.start(
+                new PeerConfig(host.getAddress(), PEER_PORT, null, FETCH_CONFIG.cacheBytes()),
+                membership,
+                LocalFetcher.of(podFetcher),
+                this::encodeLoad,
+                networkLoops,
+                workers,
+                process);
+        QueryEngine engine = new QueryEngine(ENGINE_CONFIG, fetcher, process, () -> queryLoop, workers);
+        readiness = new Readiness(membership, () -> true);
+        LoadSources loadSources = new LoadSources(
+                List.of(queryLoop),
+                Map.of("network_loops", ImmutableList.copyOf(networkLoops)),
+                fetcher::getPeerLoads,
+                fetcher::getQueuedRequestCount,
+                podFetcher::hasWidespreadBacklog,
+                fetcher::countPoolDelayedQueries,
+                () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
+        admission = new AdmissionController(
+                loadSources, 1, new Machine(CORE_COUNT, createCpuMonitor(), process, process.createThread(), random));
+        admission.addUtilizationListener(member, membership::reportUtilizations);
+
+        ClusterAccess access = new ClusterAccess(
+                membership, new SimulatedLogStore(cluster, member, host, process.createThread()), readiness);
+        localQueries = new LocalQueries(LogStoreConfig.DEFAULT_RETENTION, 64 * MIB, process);
+        launcher = new QueryLauncher(
+                access, engine, admission, localQueries, new QueryRecorder(new CompositeMeterRegistry()), workers);
+        directory = new QueryDirectory(access, localQueries, launcher, workers);
+        startPartitionDetector();
+        membership.joinCluster(podFetcher::stopUnauthorizedSends);
+    }
+
+    /** Fails with {@code unavailable} or {@code busy} as the API would. */
+    CompletableFuture<QueryHandle> startQuery(QueryRequest request, Identity identity, Submission submission) {
+        return launcher.prepareQuery(request)
+                .thenComposeAsync(
+                        prepared -> {
+                            readiness.requireReady();
+                            if (!admission.containsTemplate(submission)) {
+                                admission.addTemplate(submission, prepared);
+                            }
+                            return launcher.startQuery(
+                                    request, identity, admission.admitQuery(submission), IdReservation.NONE);
+                        },
+                        apiThread);
+    }
+
+    /** Hands over the pods, leaves the cluster and exits, as after SIGTERM. */
+    void shutDown() {
+        readiness.startDraining();
+        membership
+                .handOverPods()
+                .thenCompose(unused -> membership.leaveCluster())
+                .thenRun(process::kill);
+    }
+
+    private byte[] encodeLoad() {
+        return readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
+    }
+
+    private DoubleUnaryOperator createCpuMonitor() {
+        AtomicLong sampledNanos = new AtomicLong();
+        return seconds -> (double) (process.getCpuNanos() - sampledNanos.getAndSet(process.getCpuNanos()))
+                / (1e9 * seconds * CORE_COUNT);
+    }
+
+    private void startPartitionDetector() {
+        PartitionDetector detector = new PartitionDetector(membership, admission::hasPeerReports);
+        apiThread.scheduleWithFixedDelay(
+                () -> {
+                    if (detector.detectPartition(MAINTENANCE_INTERVAL)) {
+                        localQueries.listRunningQueries().forEach(QueryHandle::abandonQuery);
+                    }
+                },
+                0,
+                MAINTENANCE_INTERVAL.toNanos(),
+                TimeUnit.NANOSECONDS);
+    }
+}
