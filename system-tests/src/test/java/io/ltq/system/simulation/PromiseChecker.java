@@ -1,5 +1,6 @@
 package io.ltq.system.simulation;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -53,7 +54,12 @@ final class PromiseChecker {
         return violations;
     }
 
-    private void checkPodLimit(int pod, List<PodRecord.Arrival> arrivals) {
+    /** An owner cannot know which requests of its predecessor a paused server still holds, so those count per sender. */
+private void checkPodLimit(int pod, List<PodRecord.Arrival> arrivals) {
+checkArrivalRate(pod, arrivals.stream().filter(arrival -> !arrival.buffered()).toList());
+arrivals.stream().collect(Collectors.groupingBy(PodRecord.Arrival::senderAddress)).values().forEach(ofSender -> checkArrivalRate(pod, ofSender)); }
+
+private void checkArrivalRate(int pod, List<PodRecord.Arrival> arrivals) {
         for (int first = 0, last = SendAuthority.POD_PERMIT_COUNT; last < arrivals.size(); first++, last++) {
             if (arrivals.get(last).time().minus(arrivals.get(first).time()).toSeconds() == 0) {
                 violations.add("pod limit: " + world.getProfileUrl(pod) + " " + arrivals.subList(first, last + 1));

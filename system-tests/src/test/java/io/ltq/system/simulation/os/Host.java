@@ -11,7 +11,9 @@ public final class Host {
     final Duration latency;
     final Map<Integer, Consumer<TcpSocket>> listenersByPort = new HashMap<>();
 
-    private final String address;
+    int startedProcessCount;
+
+private final String address;
 
     Host(Network network, String address, Duration latency) {
         this.network = network;

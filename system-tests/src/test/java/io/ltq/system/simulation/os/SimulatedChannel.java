@@ -202,7 +202,7 @@ final class SimulatedChannel extends AbstractSimulatedChannel implements DuplexC
 
     @Override
     protected @Nullable SocketAddress remoteAddress0() {
-        return socket == null ? null : InetSocketAddress.createUnresolved(socket.getRemoteAddress(), 0);
+        return socket == null ? null : socket.getRemoteAddress();
     }
 
     @Override

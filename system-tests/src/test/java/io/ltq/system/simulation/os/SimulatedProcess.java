@@ -35,7 +35,7 @@ public final class SimulatedProcess implements TimeSource {
     private boolean killed;
 
     public SimulatedProcess(Host host) {
-        this.host = host;
+        this.host = host; host.startedProcessCount++;
         simulation = host.network.simulation;
         clockOffsetNanos = simulation.getRandom().nextLong(Duration.ofDays(1000).toNanos());
     }
@@ -103,7 +103,7 @@ public final class SimulatedProcess implements TimeSource {
         return starting;
     }
 
-    long getPausedUntilNanos() {
+    public long getPausedUntilNanos() {
         return pausedUntilNanos;
     }
 

@@ -1,5 +1,6 @@
 package io.ltq.system.simulation.os;
 
+import java.net.InetSocketAddress;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.http.TcpState;
 import io.netty.channel.unix.Errors;
@@ -22,6 +23,7 @@ final class TcpSocket {
 
     private final Host host;
     private final Host remoteHost;
+private final String processName;
     private final Simulation simulation;
     private final Deque<byte[]> readablePayloads = new ArrayDeque<>();
     private final Map<Integer, byte[]> reorderedPayloads = new HashMap<>();
@@ -42,7 +44,7 @@ final class TcpSocket {
 
     TcpSocket(Host host, Host remoteHost) {
         this.host = host;
-        this.remoteHost = remoteHost;
+        this.remoteHost = remoteHost; processName = host.getAddress() + "#" + host.startedProcessCount;
         simulation = host.network.simulation;
         sender = new TcpSender(
                 simulation,
@@ -59,9 +61,8 @@ final class TcpSocket {
         resetsOnClose = enabled;
     }
 
-    String getRemoteAddress() {
-        return remoteHost.getAddress();
-    }
+    /** Returns an address that also tells the successive processes of a host apart. */
+@Nullable InetSocketAddress getRemoteAddress() { return peer == null ? null : InetSocketAddress.createUnresolved(peer.processName, 0); }
 
     @Nullable
     IOException getError() {
