@@ -53,6 +53,7 @@ final class FetchLoop implements SchedulerHost {
     private final int loopIndex;
     private final EventLoop eventLoop;
     private final LoopRouter router;
+    private final SendAuthority authority;
     private final RunningClock clock;
     private final PodHttpClient client;
     private final long maxFlushIntervalNanos;
@@ -89,6 +90,7 @@ final class FetchLoop implements SchedulerHost {
         this.loopIndex = loopIndex;
         this.eventLoop = eventLoop;
         router = shared.router();
+        authority = shared.authority();
         maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
         clock = new RunningClock(shared.timeSource());
         lastTickNanos = clock.getMonotonicNanos();
@@ -239,6 +241,9 @@ final class FetchLoop implements SchedulerHost {
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
         eventLoop.schedule(tickTask, nextTickNanos - nowNanos, NANOSECONDS);
         foregroundInbox.acceptWaiters(nowNanos + RunningClock.MAX_TICK_NANOS);
+        if (!authority.hasLease()) {
+            client.recordMissingLease();
+        }
         scheduler.runTimers();
         clock.updateTime();
         backgroundInbox.acceptWaiters(clock.getMonotonicNanos() + backgroundNanos);

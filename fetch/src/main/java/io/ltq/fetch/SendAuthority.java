@@ -43,6 +43,11 @@ public interface SendAuthority {
         return POD_PERMIT_COUNT;
     }
 
+    /** Returns false while this process may be cut off from the network. */
+    default boolean hasLease() {
+        return true;
+    }
+
     /** Returns whether requests for {@code shard} belong to another process, so that waiting here is pointless. */
     default boolean isOwnedElsewhere(int shard) {
         return false;

@@ -28,6 +28,7 @@ public interface Membership extends SendAuthority {
     FetchPolicy getPolicy();
 
     /** Returns whether this node is a member and holds an unexpired lease. */
+    @Override
     boolean hasLease();
 
     /** Returns whether this node hands over its pods because its network is much slower than the other members'. */

@@ -34,6 +34,11 @@ public interface Exchange {
          */
         boolean hasTimedOut(long timeoutNanos);
 
+        /** Returns whether a timeout may be due to an outage of this process's own network, so that the request must be repeated. */
+        default boolean mayHaveLostResponse() {
+            return false;
+        }
+
         void cancelExchange();
     }
 

@@ -75,6 +75,8 @@ public final class PodHttpClient implements AutoCloseable {
 
     /** The number of pools with a connection attempt in progress. */
     int connectingPoolCount;
+    /** When this process last had no lease, or -1. */
+    long lastMissingLeaseNanos = -1;
 
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
@@ -84,6 +86,10 @@ public final class PodHttpClient implements AutoCloseable {
         this.clock = clock;
         this.counters = counters;
         this.workListener = workListener;
+    }
+
+    public void recordMissingLease() {
+        lastMissingLeaseNanos = clock.getNanos();
     }
 
     public void submitExchange(Exchange exchange) {

@@ -79,6 +79,13 @@ abstract class SentRequest implements Exchange.Handle {
         return serverSilent || overdueNanos >= GRACE_NANOS;
     }
 
+    /** A server retransmits a response long after an outage. A PING's reply waits behind it, but a keepalive probe's does not. */
+    @Override
+    public final boolean mayHaveLostResponse() {
+        return sentNanos < connection.client.lastMissingLeaseNanos
+                && !connection.getEvidence().isConfirmedByProcess();
+    }
+
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */
     void recordHostAcknowledgement(long nowNanos) {
         acknowledgedPromptly |= nowNanos - sentNanos < TRANSIT_NANOS + REVIEW_NANOS;

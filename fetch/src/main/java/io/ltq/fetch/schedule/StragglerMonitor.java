@@ -140,12 +140,15 @@ final class StragglerMonitor {
         PodRequest request = exchange.request;
         long ageNanos = clock.getNanos() - exchange.startNanos;
         if (request.hasWaiters() && handle.hasTimedOut(request.getMinTimeoutNanos())) {
+            if (handle.mayHaveLostResponse()) {
+                recordPoolDelay(request, ageNanos);
+                cancelExchange(exchange, handle, outcomes::resubmitWaiter);
+                return;
+            }
             applyTimeouts(exchange, handle);
         }
         if (!request.isNeeded() && ageNanos >= ABANDON_NANOS) {
-            handle.cancelExchange();
-            request.pod.removeExchange(exchange);
-            request.endRequest(outcomes::discardWaiter);
+            cancelExchange(exchange, handle, outcomes::discardWaiter);
             return;
         }
         if (awaitsHedge(exchange) && ageNanos >= hedgeDelayNanos) {
@@ -153,6 +156,12 @@ final class StragglerMonitor {
             hedgeSender.accept(request);
         }
         scheduleCheck(exchange);
+    }
+
+    private static void cancelExchange(PodExchange exchange, Exchange.Handle handle, Consumer<Waiter> waiterHandler) {
+        handle.cancelExchange();
+        exchange.request.pod.removeExchange(exchange);
+        exchange.request.endRequest(waiterHandler);
     }
 
     private void applyTimeouts(PodExchange exchange, Exchange.Handle handle) {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /** What the pods have received and served. */
 final class PodRecord {
     /** {@code buffered} is whether the request may have waited in a socket buffer while the server was paused. */
-record Arrival(Duration time, String senderAddress, boolean buffered) {}
+    record Arrival(Duration time, String senderAddress, boolean buffered) {}
 
     record Served(Document document, long lastServedNanos) {}
 

@@ -43,9 +43,9 @@ final class PodServer {
     private static final int TOKEN_PADDING_BYTES = 900;
 
     /** Exceeds the time that the server needs to read its sockets after a pause. */
-private static final Duration BUFFER_READ_TIME = Duration.ofMillis(100);
+    private static final Duration BUFFER_READ_TIME = Duration.ofMillis(100);
 
-final Host host;
+    final Host host;
 
     private final Simulation simulation;
     private final World world;
@@ -156,8 +156,9 @@ final Host host;
             World.Location location = World.Location.parseUrl(request.uri());
             String senderAddress = ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
             boolean buffered = simulation.getNanos() - process.getPausedUntilNanos() < BUFFER_READ_TIME.toNanos();
-record.recordArrival(
-                    location.pod(), new PodRecord.Arrival(Duration.ofNanos(simulation.getNanos()), senderAddress, buffered));
+            record.recordArrival(
+                    location.pod(),
+                    new PodRecord.Arrival(Duration.ofNanos(simulation.getNanos()), senderAddress, buffered));
             if (!world.isStalled(location.pod())) {
                 FullHttpResponse response = createResponse(location, request.headers());
                 context.executor()

@@ -1,6 +1,5 @@
 package io.ltq.system.simulation;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +55,16 @@ final class PromiseChecker {
     }
 
     /** An owner cannot know which requests of its predecessor a paused server still holds, so those count per sender. */
-private void checkPodLimit(int pod, List<PodRecord.Arrival> arrivals) {
-checkArrivalRate(pod, arrivals.stream().filter(arrival -> !arrival.buffered()).toList());
-arrivals.stream().collect(Collectors.groupingBy(PodRecord.Arrival::senderAddress)).values().forEach(ofSender -> checkArrivalRate(pod, ofSender)); }
+    private void checkPodLimit(int pod, List<PodRecord.Arrival> arrivals) {
+        checkArrivalRate(
+                pod, arrivals.stream().filter(arrival -> !arrival.buffered()).toList());
+        arrivals.stream()
+                .collect(Collectors.groupingBy(PodRecord.Arrival::senderAddress))
+                .values()
+                .forEach(ofSender -> checkArrivalRate(pod, ofSender));
+    }
 
-private void checkArrivalRate(int pod, List<PodRecord.Arrival> arrivals) {
+    private void checkArrivalRate(int pod, List<PodRecord.Arrival> arrivals) {
         for (int first = 0, last = SendAuthority.POD_PERMIT_COUNT; last < arrivals.size(); first++, last++) {
             if (arrivals.get(last).time().minus(arrivals.get(first).time()).toSeconds() == 0) {
                 violations.add("pod limit: " + world.getProfileUrl(pod) + " " + arrivals.subList(first, last + 1));

@@ -13,7 +13,7 @@ public final class Host {
 
     int startedProcessCount;
 
-private final String address;
+    private final String address;
 
     Host(Network network, String address, Duration latency) {
         this.network = network;

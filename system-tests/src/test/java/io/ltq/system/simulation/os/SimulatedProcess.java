@@ -35,7 +35,8 @@ public final class SimulatedProcess implements TimeSource {
     private boolean killed;
 
     public SimulatedProcess(Host host) {
-        this.host = host; host.startedProcessCount++;
+        this.host = host;
+        host.startedProcessCount++;
         simulation = host.network.simulation;
         clockOffsetNanos = simulation.getRandom().nextLong(Duration.ofDays(1000).toNanos());
     }

@@ -1,11 +1,11 @@
 package io.ltq.system.simulation.os;
 
-import java.net.InetSocketAddress;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.http.TcpState;
 import io.netty.channel.unix.Errors;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,7 +23,7 @@ final class TcpSocket {
 
     private final Host host;
     private final Host remoteHost;
-private final String processName;
+    private final String processName;
     private final Simulation simulation;
     private final Deque<byte[]> readablePayloads = new ArrayDeque<>();
     private final Map<Integer, byte[]> reorderedPayloads = new HashMap<>();
@@ -44,7 +44,8 @@ private final String processName;
 
     TcpSocket(Host host, Host remoteHost) {
         this.host = host;
-        this.remoteHost = remoteHost; processName = host.getAddress() + "#" + host.startedProcessCount;
+        this.remoteHost = remoteHost;
+        processName = host.getAddress() + "#" + host.startedProcessCount;
         simulation = host.network.simulation;
         sender = new TcpSender(
                 simulation,
@@ -62,7 +63,10 @@ private final String processName;
     }
 
     /** Returns an address that also tells the successive processes of a host apart. */
-@Nullable InetSocketAddress getRemoteAddress() { return peer == null ? null : InetSocketAddress.createUnresolved(peer.processName, 0); }
+    @Nullable
+    InetSocketAddress getRemoteAddress() {
+        return peer == null ? null : InetSocketAddress.createUnresolved(peer.processName, 0);
+    }
 
     @Nullable
     IOException getError() {
