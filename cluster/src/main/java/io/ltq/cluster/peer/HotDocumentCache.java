@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import io.ltq.api.QueryRequest;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HotDocumentCache {
     private static final long MAX_BYTES = 64L << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 250;
-    private static final int MAX_RETENTION_SECONDS = 60;
+    
     private static final int SLOT_COUNT = 1 << 16;
     private static final int SLOTS_PER_EVICTION_CALL = 1024;
 
@@ -74,7 +75,7 @@ final class HotDocumentCache {
         for (int count = 0; count < SLOTS_PER_EVICTION_CALL; count++) {
             int slot = toSlot(nextEvictionSlot++);
             Entry entry = entries.get(slot);
-            if (entry != null && !isFresh(entry.document(), MAX_RETENTION_SECONDS, nowNanos)) {
+            if (entry != null && !isFresh(entry.document(), QueryRequest.DEFAULT_MAX_AGE_SECONDS, nowNanos)) {
                 replaceEntry(slot, null);
             }
         }

@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -29,12 +30,8 @@ import java.util.Set;
  */
 public final class PodHttpClient implements AutoCloseable {
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
-    /**
-     * At the connection limit, a connection must be idle this long before it is closed for another origin. Otherwise
-     * busy origins evict each other's connections in turn, and reconnecting makes the overload worse.
-     */
-    private static final long EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(500);
-    /** The same for an origin with more waiting requests than connections, or with hardly any connections. */
+    
+    /** The idle time after which a connection is closed for an origin with more waiting requests than connections, or with hardly any connections. */
     private static final long URGENT_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
     /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */
     private static final int ORIGIN_SHARE_FACTOR = 8;
@@ -131,7 +128,7 @@ public final class PodHttpClient implements AutoCloseable {
         backlogMonitor.reviewPoolsIfDue(clock.getNanos());
         boolean closedOne = true;
         while (closedOne) {
-            closedOne = closeIdleConnection(isNearLimit() ? EVICTION_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
+            closedOne = closeIdleConnection(isNearLimit() ? SURPLUS_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
         }
         for (int count = waitingPools.size(); count > 0 && !waitingPools.isEmpty() && getUnusedCount() > 0; count--) {
             dispatchPool(waitingPools.removeFirst());
@@ -192,7 +189,7 @@ public final class PodHttpClient implements AutoCloseable {
             return false;
         }
         if (heldCount >= SendAuthority.POD_PERMIT_COUNT) {
-            long minIdleNanos = waitingCount > heldCount ? URGENT_EVICTION_IDLE_NANOS : EVICTION_IDLE_NANOS;
+            long minIdleNanos = waitingCount > heldCount ? URGENT_EVICTION_IDLE_NANOS : SURPLUS_IDLE_NANOS;
             return (!isNearLimit() || closeIdleConnection(minIdleNanos)) && resources.tryReserveConnection();
         }
         return resources.tryReserveConnection()

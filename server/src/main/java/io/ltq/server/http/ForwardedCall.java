@@ -23,7 +23,7 @@ final class ForwardedCall {
     private static final long CHECK_INTERVAL_MILLIS = 100;
 
     /** Several heartbeat intervals of an event stream. */
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
     private final ApiCall call;
     private final Member member;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Forwards calls to the forward port of other nodes, which verify the caller's token again. Thread-safe. */
 public final class Forwarder {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-    private static final int FETCH_TIMEOUT_MILLIS = 2000;
+    
 
     /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
     private static final int MAX_CONNECTIONS_PER_NODE = 4096;
@@ -76,11 +76,11 @@ public final class Forwarder {
     }
 
     private Future<Buffer> exchangeBodies(RequestOptions options, Buffer body) {
-        return client.request(options.setIdleTimeout(FETCH_TIMEOUT_MILLIS))
+        return client.request(options.setIdleTimeout(ForwardedCall.READ_TIMEOUT.toMillis()))
                 .compose(request -> request.send(body)
                         .expecting(HttpResponseExpectation.SC_OK)
                         .compose(HttpClientResponse::body))
-                .timeout(FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                .timeout(ForwardedCall.READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static RequestOptions createRequestOptions(ApiCall call, Member member) {

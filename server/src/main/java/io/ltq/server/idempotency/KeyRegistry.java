@@ -1,5 +1,6 @@
 package io.ltq.server.idempotency;
 
+import io.ltq.api.QueryDelay;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import io.ltq.api.ErrorCode;
@@ -47,8 +48,7 @@ public final class KeyRegistry implements AutoCloseable {
     private static final int HANDOVER_BATCH_SIZE = 1_000;
     private static final long HANDOVER_INTERVAL_MILLIS = 100;
 
-    /** How much longer than its timeout a query may run, because faults extend its deadline. */
-    private static final Duration LIFETIME_MARGIN = Duration.ofMinutes(2);
+    
 
     private static final String NO_QUERY_ID = "";
 
@@ -87,7 +87,7 @@ public final class KeyRegistry implements AutoCloseable {
      */
     public CompletableFuture<String> bindKey(
             IdempotencyKey key, String queryId, Duration timeout, Set<String> staleIds) {
-        long lifetimeMillis = timeout.plus(LIFETIME_MARGIN).plus(retention).toMillis();
+        long lifetimeMillis = timeout.plus(QueryDelay.MAX_TOTAL).plus(retention).toMillis();
         return holdBallot(new KeyBinding(key.digest(), queryId, time.getEpochMillis(), lifetimeMillis), staleIds);
     }
 

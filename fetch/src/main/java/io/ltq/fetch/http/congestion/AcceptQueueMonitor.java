@@ -1,5 +1,6 @@
 package io.ltq.fetch.http.congestion;
 
+import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -21,8 +22,7 @@ public final class AcceptQueueMonitor {
     /** Applies after a backlog, so that the waiting requests do not cause the next. */
     static final int MAX_UNACCEPTED_COUNT = 48;
 
-    /** Also applies after a backlog, because the connections of other pools and nodes may still wait. */
-    private static final long MAX_IDLE_NANOS = MILLISECONDS.toNanos(500);
+    
 
     private static final long EVIDENCE_LIFETIME_NANOS = SECONDS.toNanos(5);
 
@@ -106,7 +106,7 @@ public final class AcceptQueueMonitor {
     public boolean tryReleaseConnection(long idleNanos, long nowNanos) {
         boolean isNeeded = updateBacklog(nowNanos) && releasedCount < entries.size();
         releasedCount += isNeeded ? 1 : 0;
-        return isNeeded || (idleNanos >= MAX_IDLE_NANOS && hadRecentBacklog(nowNanos));
+        return isNeeded || (idleNanos >= SURPLUS_IDLE_NANOS && hadRecentBacklog(nowNanos));
     }
 
     private boolean updateBacklog(long nowNanos) {
