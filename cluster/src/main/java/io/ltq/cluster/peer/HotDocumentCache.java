@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HotDocumentCache {
     private static final long MAX_BYTES = 64L << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 250;
-    
+
     private static final int SLOT_COUNT = 1 << 16;
     private static final int SLOTS_PER_EVICTION_CALL = 1024;
 

@@ -30,7 +30,7 @@ import java.util.Set;
  */
 public final class PodHttpClient implements AutoCloseable {
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
-    
+
     /** The idle time after which a connection is closed for an origin with more waiting requests than connections, or with hardly any connections. */
     private static final long URGENT_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
     /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */

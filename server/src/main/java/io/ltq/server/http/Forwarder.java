@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Forwards calls to the forward port of other nodes, which verify the caller's token again. Thread-safe. */
 public final class Forwarder {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-    
 
     /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
     private static final int MAX_CONNECTIONS_PER_NODE = 4096;

@@ -1,11 +1,11 @@
 package io.ltq.server.idempotency;
 
-import io.ltq.api.QueryDelay;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
+import io.ltq.api.QueryDelay;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
@@ -47,8 +47,6 @@ public final class KeyRegistry implements AutoCloseable {
     private static final int REGISTRAR_COUNT = 3;
     private static final int HANDOVER_BATCH_SIZE = 1_000;
     private static final long HANDOVER_INTERVAL_MILLIS = 100;
-
-    
 
     private static final String NO_QUERY_ID = "";
 

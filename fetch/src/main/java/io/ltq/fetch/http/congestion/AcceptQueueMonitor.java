@@ -1,9 +1,8 @@
 package io.ltq.fetch.http.congestion;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
+import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
@@ -21,8 +20,6 @@ public final class AcceptQueueMonitor {
 
     /** Applies after a backlog, so that the waiting requests do not cause the next. */
     static final int MAX_UNACCEPTED_COUNT = 48;
-
-    
 
     private static final long EVIDENCE_LIFETIME_NANOS = SECONDS.toNanos(5);
 

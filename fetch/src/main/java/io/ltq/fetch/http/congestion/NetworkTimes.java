@@ -13,8 +13,8 @@ public final class NetworkTimes {
     public static final long TRANSIT_NANOS = MILLISECONDS.toNanos(200);
 
     /** A connection that is idle for this long is surplus. Closing one sooner makes busy origins evict each other in turn. */
-public static final long SURPLUS_IDLE_NANOS = MILLISECONDS.toNanos(500);
-/** A response or a wait in a queue that takes this long is late; a burst does not cause that. */
+    public static final long SURPLUS_IDLE_NANOS = MILLISECONDS.toNanos(500);
+    /** A response or a wait in a queue that takes this long is late; a burst does not cause that. */
     public static final long LATE_NANOS = SECONDS.toNanos(1);
 
     /** Evidence that something works expires after this long, and a step without progress is started again. */
