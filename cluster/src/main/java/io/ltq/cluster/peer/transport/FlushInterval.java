@@ -12,7 +12,7 @@ final class FlushInterval {
     private static final int MAX_FLUSHES_PER_SECOND = 3000;
 
     /** A shorter period would save little time, and make the batches of all later stages smaller. */
-    private static final long MIN_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MIN_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final long MAX_NANOS = Duration.ofMillis(50).toNanos();
 

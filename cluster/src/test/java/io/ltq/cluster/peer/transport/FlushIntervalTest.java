@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushIntervalTest {
     @ParameterizedTest
-    @CsvSource({"2, 2", "30, 7", "90, 17", "900, 7"})
+    @CsvSource({"2, 7", "45, 2", "90, 17", "900, 7"})
     void delaysFlushToNextMultipleOfIntervalThatGrowsWithThePeers(int peerCount, int expectedDelayMs) {
         assertThat(FlushInterval.getDelayNanos(peerCount, MILLISECONDS.toNanos(43)))
                 .isEqualTo(MILLISECONDS.toNanos(expectedDelayMs));
