@@ -34,6 +34,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Who gets a saturated pod's permits](permit-order.md)
 - [Background requests and the permit reserve](background-requests.md)
 - [Hot pods: sharing, pacing and shedding](hot-pods.md)
+- [Skipping a pod that may have recovered](unavailable-pods.md)
 - [When an anonymous response may serve a signed-in user](sharing-rule.md)
 - [Keeping documents near seeds fresh](cache-refresh.md)
 - [Hedging slow requests](hedging.md)
@@ -54,6 +55,8 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Handing permits from one node to another](permit-handover.md)
 - [The time that a takeover adds](takeover-time.md)
 - [Keeping an overloaded cluster together](removal-damping.md)
+- [A node with a slow network](slow-nodes.md)
+- [Listing nodes that are down](down-nodes.md)
 - [Which waits extend a deadline](fault-delay.md)
 - [A coordinator that returns with old data](coordinator-restart.md)
 
@@ -81,7 +84,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [The wait of a row for the log](row-latency.md)
 - [Expiring results on time](retention.md)
 
-## The API and sign-in
+## Sign-in, the API and its clients
 
 - [Sign-in with DPoP](dpop-sign-in.md)
 - [Private documents for apps](delegated-access.md)
@@ -90,6 +93,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Idempotency keys](idempotency-keys.md)
 - [Routing calls to queries](query-routing.md)
 - [Batching the event stream](event-batching.md)
+- [The rows that the console shows and holds](console-rows.md)
 
 ## Testing
 

@@ -45,7 +45,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     return this.#rows.getArray();
   }
 
-  /** The latest preview, until `end`. Render `preview ?? rows`. */
+  /** The latest preview, until `end`. It has only the first `previewRows` rows, which may include final ones. */
   get preview(): readonly Bindings[] | undefined {
     return this.#preview;
   }

@@ -9,7 +9,8 @@
  *
  * <ol>
  *   <li>For one second, every request of the old owner still counts at the pod.
- *   <li>Then only its unanswered requests can count, so the standby permits are free.
+ *   <li>Then only its unanswered requests can count, so the standby permits are free. The old owner leaves them
+ *       unused in the second half of a lease, so that second counts from the middle of the lease.
  *   <li>One second after the arrival bound, the others are free, except one: the old owner may be paused between its
  *       lease check and a socket write.
  *   <li>That permit is free once the old owner confirms the new view, rejoins or is replaced at its address, and at the
