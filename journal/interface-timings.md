@@ -157,4 +157,6 @@ Three alternating runs on JDK 25, with the seeds of [the comparison](../docs/com
 | 200,000 rows, RDF/XML | 1.30, 1.27, 1.45 | 2.25, 2.43, 2.40 |
 
 RDF/XML was written twice, to refuse an invalid predicate before the first byte. The first pass now has one triple per predicate.
+Afterwards b43f831 took 1.63, 3.39 and 2.75 s against 1.27, 1.80 and 1.97. The host was contended in its last two runs and in the last of
+f72c94a, so only one pair shows the gain.
 The hub's cases run in the listed order: f72c94a's cluster gets faster with each, and c1a6b36's does not. The cause is not established.
