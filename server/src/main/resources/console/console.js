@@ -196,7 +196,7 @@ var QueryStream = class {
   get rows() {
     return this.#rows.getArray();
   }
-  /** The latest preview, until `end`. Render `preview ?? rows`. */
+  /** The latest preview, until `end`. It has only the first `previewRows` rows, which may include final ones. */
   get preview() {
     return this.#preview;
   }
