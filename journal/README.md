@@ -94,10 +94,12 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Routing calls to queries](query-routing.md)
 - [Batching the event stream](event-batching.md)
 - [The rows that the console shows and holds](console-rows.md)
+- [The cost of a JVM's first query](first-query.md)
 
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [Simulating the whole cluster](cluster-simulation.md)
 - [Independent check](independent-check.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 - [A soak test that fits in CI](soak-test.md)
