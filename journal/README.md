@@ -63,6 +63,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 ## Scaling
 
 - [From the baseline to sixty nodes](sixty-nodes.md)
+- [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
 - [Origin affinity](origin-affinity.md)
 - [Moving shards away from slow nodes](shard-balancing.md)
@@ -72,6 +73,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 ## Overload
 
 - [Admission](admission.md)
+- [Admission by a window of work](admission-window.md)
 - [The operating point under overload](overload.md)
 - [Expensive queries](expensive-queries.md)
 

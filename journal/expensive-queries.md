@@ -61,7 +61,7 @@ removed when the default target delay fell to 4 ms.
 ### A fifth of the limit stays unused after all
 
 Removing that reserve was a mistake: throttled queries then held the cluster at its limit, where the others have no margin. Versions with and without it alternated
-on otherwise idle machines, in the layout of [docs/performance.md](../docs/performance.md#hub-queries). Ranges are p99 ratios over both bursts of each run.
+on otherwise idle machines, in the layout of [measurements-f72c94a.md](measurements-f72c94a.md#hub-queries). Ranges are p99 ratios over both bursts of each run.
 
 | Throttled queries fill | Bursts | Within all bounds | First result | 90% of rows | The first burst's last query ends |
 | --- | --- | --- | --- | --- | --- |

@@ -30,7 +30,11 @@ lack it, so `bin/ltq` tests for it at each start of a node.
 The side-by-side figures understated the cost. On a quiet machine at twice the rate per node, G1 served 65-72 homepages a second and Shenandoah 54-58, and
 G1 met the latency bounds too, once [rows waited less for the log](row-latency.md). But its `busy` took 80-94 ms, and beside fifty hub queries the first result
 took 2.3-5.0 times its floor at p99, against 1.4-1.6. A few users must not be able to do that to everyone, so Shenandoah is the default, and
-`LTQ_JAVA_OPTS=-XX:+UseG1GC` the switch. [docs/performance.md](../docs/performance.md#overload) has the runs.
+`LTQ_JAVA_OPTS=-XX:+UseG1GC` the switch. [measurements-f72c94a.md](measurements-f72c94a.md#overload) has the runs.
 
 ZGC had not lowered the tail on sixty virtual machines, because it saturated the slowest.
 Shenandoah has not run there.
+
+## On sixty machines
+Side by side at 300-360 homepages a second, G1 used 1.99 cores and paused for 100-137 ms. Shenandoah, its generational mode and ZGC used 2.06-2.08 and paused for at most 3 ms.
+Shenandoah stays. The heap is not touched at the start, although first touches are slow on those machines: three nodes on one machine would then not fit.

@@ -35,3 +35,11 @@ figures for permits that return in stages.
 
 The option is off by default, because a provider with half of all pods would put half of the load on 8 nodes. Weights per
 origin would lift that restriction.
+
+## A table from measured demand
+Nobody finds an option, so d580cfe replaced it. An origin's shards are now adjacent, and the oldest member cuts the sequence into ranges of equal
+measured demand. A provider with half of the pods gets half of the nodes. Its own queries are the sample, since queries reach all nodes alike.
+Shards without demand, and those of a lost node, stay spread by hashing.
+
+On 60 machines a node then has four or five pod connections instead of 64. In the 20 s before the first table, it received 10,700 packets a second for
+27 MB; in the 20 s after, 5,300 for 55 MB. That table came only after 40 s, because it waited for 8,000 sampled requests per member. With 2,000 it comes after 20 s.

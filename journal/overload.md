@@ -3,7 +3,7 @@
 ## Problem
 
 With a target delay of 20 ms, accepted queries missed the latency bounds at twice the capacity, and `busy` took up to 200 ms at p99. A target
-of 4 ms nearly met the bounds, but once cut the rate from 33 to 4 a second. [docs/performance.md](../docs/performance.md#overload) has the current figures.
+of 4 ms nearly met the bounds, but once cut the rate from 33 to 4 a second. [measurements-f72c94a.md](measurements-f72c94a.md#overload) has the current figures.
 
 ## The target
 

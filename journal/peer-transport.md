@@ -108,3 +108,24 @@ The owner reports one number in the same frame as before, so the two versions wo
 The executor pulls a body over 128 KiB by hash, four chunks at a time. Pushing would save one round trip, but the owner
 would have to track each node's cache, and chunks would fill the socket buffer ahead of small results. In
 `ClusterFetcherTest`, three reads of an uncacheable 15 MB document move it once.
+
+## Flat requests, followed links and fewer packets
+A request was an object on both nodes, and one timer flushed all connections. Since 8b60cc0 a query's requests are slots in flat arrays and travel as one
+message per owner. An owner follows the links of a document near a seed within the same pod, so that a profile and its follow lists cost one round trip.
+
+The settings below changed every 50 s in one cluster of 60 nodes, offered 400 homepages a second. Admission refused 11-26% and the load therefore
+differed between rows, so they are weak evidence.
+
+| Setting | `busy` | µs per document | First result, median / p99 | 90% of rows |
+| --- | --- | --- | --- | --- |
+| Flush every 15 ms | 26% | 45.5 | 0.65 / 1.56 | 1.02 / 1.43 |
+| Every 30 ms, without `--direct-origin` | 15% | 42.8 | 0.70 / 1.68 | 1.07 / 1.67 |
+| Every 59 ms | 11% | 40.3 | 0.75 / 2.54 | 1.14 / 2.10 |
+| Every 30 ms, owners follow no links; probably disturbed | 16% | 43.8 | 0.77 / 4.65 | 1.17 / 3.18 |
+
+One interval cannot serve both the rows and the CPU. Seven of eight requests are background requests, so those now wait for up to four intervals, and
+usually leave with a foreground message. The interval is 20 ms at 60 nodes.
+
+The guess that this would save most packets was wrong. At 15 ms a node still flushed 2,900-3,100 times a second of a possible 4,000, because most intervals have some
+foreground message. Letting background messages wait for eight intervals, with larger background batches in the executor and pod writes every 10 ms, left the process at 1.8 cores.
+Relaying over a grid was again not built: it doubles the hops of exactly those messages.

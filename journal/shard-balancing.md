@@ -26,3 +26,23 @@ is now the CPU utilization over 40 s, a step is one shard, and the least utilize
 same 24 machines it then lowered four weights and raised eight, and the p99 for the first result fell from 2.7-2.9 to 1.7-2.3 once it
 had settled. That is one run, in which the compiler was still warming up too. On 60 machines the weights kept changing, because the
 host's stolen time moves between machines.
+
+## Back to the delay
+With balancing on by default, utilization failed. Six of 60 machines lost 1.2-1.8 of their four cores to the host. Their backlogs reached 100,000-215,000
+requests, and the admission window fell to its minimum four times in 400 s. Those six still owned 1,050-1,100 shards each, against a mean of 1,090.
+Utilization has too little range: a saturated node reported hardly more than the others, admission moved its queries away, and between collapses it was idle.
+
+The signal is again the standing delay, with what the first attempt lacked:
+
+- It includes the fetcher's backlog. Background requests wait there, where no probe of an event loop sees them.
+- A round uses medians, over its samples and over the nodes, and adds 15 ms to each, so noise stays inside a wide dead band.
+- A decrease is proportional, by 20-70%. An increase is 3% per round, since each handover halves the rate of the moved pods for 9 s.
+- The request counts outlive a round, so a round takes 7 s instead of 15.
+
+| 400 homepages a second offered, one run each | Documents per node and second, by interval of 30-40 s | Longest backlog |
+| --- | --- | --- |
+| Utilization | 13,000-50,000 | 215,000 |
+| Delay | 39,000 once, else 54,000-57,000 | 149,000 once, else under 50,000 |
+
+The runs had different machines, and the second lost less time to its hosts (0.15 cores per node against 0.45), so they do not isolate the change.
+In the second, one machine suddenly lost 1.7 cores. It gave up a third of its shards within 20 s, and the rate was back after 30 s.

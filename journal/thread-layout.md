@@ -52,3 +52,7 @@ A log of every wait over 100 ms showed two causes: three or four persistently sl
 At the higher load, G1's pauses of 150 ms came near its default target of 200 ms, so it shrank the young generation and paused every
 6 s. A target of 500 ms lowered its threads' CPU use from 0.08 to 0.03 cores. ZGC on all nodes did not lower the tail at that load
 (first result 2.2-2.6 at p99): its cost in CPU time saturated the slowest machine.
+
+## Two network loops again
+Side by side on 60 machines, nodes with two network loops used 1.95 cores and those with three 2.06. But in a run with much stolen time, the node with the longest
+queues was nearly always one with two: a loop cannot use more than what the host leaves of one core. Three stay.
