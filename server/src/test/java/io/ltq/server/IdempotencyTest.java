@@ -12,6 +12,7 @@ import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
 import io.ltq.server.idempotency.IdempotencyKey;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -118,7 +119,16 @@ class IdempotencyTest {
     void refusalBindsNoKeyAndRepetitionIsNeverBusy() {
         client.runQuery(QueryRequest.newBuilder("SELCT"), HEADER, key).assertProblem(ErrorCode.INVALID_QUERY, "SELCT");
         String location = getLocation(runQuery(client));
-        nodes.forEach(node -> node.client().startHeldQuery(null));
+        // An idle node refuses nothing, and a node may pass a query to a peer.
+        Set<String> executorIds = new HashSet<>();
+        await().until(() -> {
+            nodes.forEach(node -> executorIds.add(
+                    client.get(node.client().startHeldQuery(null).path())
+                            .getJson()
+                            .path("node")
+                            .asText()));
+            return executorIds.size() == nodes.size();
+        });
         cluster.membersWithoutMemory.addAll(cluster.members);
         await().until(() -> nodes.stream()
                 .allMatch(node -> node.client().runQuery(selectValues("1")).status() == 429));
