@@ -74,6 +74,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 
 - [Admission](admission.md)
 - [Admission by a window of work](admission-window.md)
+- [Cold start](cold-start.md)
 - [The operating point under overload](overload.md)
 - [Expensive queries](expensive-queries.md)
 

@@ -85,3 +85,31 @@ records show no freshness violation with the measured skew. Their unexplained ti
 - In the first power loss on six nodes (7f9844d), service returned after about 30 s, just when the clients' retry timeout ran out, so
   18 queries never ended for their clients. Nineteen others lost up to three documents as `pod_rate_limit`. The clients now retry for 60 s, and
   owners learn of extended deadlines. The repeat had neither problem, but it is one run.
+
+## Default settings
+Each run was offered 400 homepages a second, on its own set of 60 machines. Ratios are p99 for the first result, 90% of the rows and the end.
+
+| Code | Served | µs per document | Ratios | Remark |
+| --- | --- | --- | --- | --- |
+| f72c94a with G1 and its tuning options | 396 | 36 | 2.19, 1.95, 1.60 | Without `--direct-origin` |
+| The [window](admission-window.md) and the measured shard table | 300-360 | 40-45 | 1.56, 1.43, 1.47 at best | Settings varied within the run |
+| Shards [weighed by delay](shard-balancing.md#back-to-the-delay), heap touched at the start | 376 | 33 | 1.50, 1.54, 1.72 | Void: a simulator paused for 370 ms. Settings varied |
+| 13a3420, default | about 280 | | | Stopped after nine minutes and not scored. Older processors, and no huge pages |
+| e3353e2, default | 387 | 34 | 1.57, 1.54, 1.57 | Ten minutes |
+
+The fourth run showed a defect that every experiment had hidden by setting the initial heap size: on JDK 25, Shenandoah gets no huge pages for regions that it commits later. A node had 63 MB
+of them, and its system time doubled whenever its queues spiked. The heap is now committed at the start. The next run had newer processors, so the gain is not isolated.
+
+The profile of the third run is flat. The roofline is 12 µs per document, and the target 22.
+
+| Part | Share | µs |
+| --- | --- | --- |
+| Owner: reading, hashing, parsing and forwarding responses | 18% | 5.9 |
+| Owner: accepting, scheduling and writing requests | 18% | 6.1 |
+| Peer transport, and the network loops' system calls and wake-ups | 19% | 6.4 |
+| Query loops | 25% | 8.3 |
+| Query log, API, collector and compiler | 20% | 6.6 |
+
+Parsing Turtle is only 3.6%. The largest leaves are thread switches and interrupts, at 13%, and then the first touch of a pod, a request or a cache slot. The next design to try is one loop per
+core that runs queries and pods in phases on a common tick, with the owner's state in one flat record per visit instead of four objects per request. For the tail, late first results waited
+36% after their last response, on the way through the log, and 27% before their seed was requested.

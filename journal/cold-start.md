@@ -1,0 +1,13 @@
+# Cold start
+
+## Problem
+Four fresh nodes offered 10 homepages a second gave a first result at 8.5 times the floor at p99, and three nodes at 7 a second 11-21 times. The first queries
+load and interpret the whole path of a document, and every query waits for every owner.
+
+## Design
+Since abf7f9c a node runs queries through a private two-node cluster in its own process for 8 s before it joins. It then starts with a small
+[admission window](admission-window.md). The JDK's ahead-of-time cache is not used; it needs JDK 25, and ltq also runs on 17.
+
+## What remains
+Eight seconds do not finish the compiler's work. On three virtual machines offered 15 homepages a second from the first moment, the first ten seconds refused 60% and had
+p99 ratios of 3.25 for the first result and 2.74 for the rows. The next twenty refused 28%, at 1.79 and 1.92. On 60 machines the compiler still used 0.12 cores per node after 100 s.
