@@ -75,3 +75,38 @@ More slices cost CPU: 5.0-5.6 against 4.4-5.2 µs per document in `InterleavedHo
 
 Prefetching the hash slot of a new link's URL, while the link is interned, gained nothing: 4.68, 4.46 and 4.78 µs against 4.48, 4.48 and 3.94 without, on a machine of its own. Loading is a third of the
 executor's time, spread over a dozen cache misses of which none exceeds 5%. A real gain would have to avoid interning and joining background documents until a row needs them.
+
+## Fewer slices, no object per URL, shared guards
+Under `demand`, the link queries took 32% of the executor's time, held links 6.5% and compiling 10%, and nearly every response started a slice with cold caches.
+Under both rules, each document, visit, edge array and held link was an object that lived as long as its query.
+
+Figures are from `InterleavedHomepagesBenchmark` on JDK 25, side by side on a busy machine. The same code varied by a factor of two between rounds, so the single changes are not separated reliably.
+
+| Change | Evidence by itself, one round each |
+| --- | --- |
+| After the first result, with 64 foreground requests open, a response waits for 1/128 of the query's age, at most 10 ms | `query` 27 to 23 ms per homepage; `demand` 20-21 to 18-22 |
+| Documents, visits, edges and held links in pages of integers | Peak 191 to 180 MB; held links 6.5% to 5.0% of the profile |
+| Equal subqueries of the link queries run once | The repeated join was 4% of the profile; not timed |
+| Fewer hash lookups in row tables; one manifest buffer; paged dictionary entries; losses counted as documents settle | Together, 2,125 to 1,771 bytes allocated per document |
+
+| All together, three rounds | Before | After |
+| --- | --- | --- |
+| `demand`, ms per homepage | 34.6, 31.0, 35.7 | 23.9, 24.1, 29.6 |
+| `query`, µs per document | 4.57, 4.02, 4.51 | 3.99, 3.16, 5.01 |
+| `query`, bytes allocated per document | 1,988 | 1,771 |
+| Peak of one hub query in MiB, `query` / `demand`, before the dictionary was paged | 127 / 232 | 113 / 204 |
+
+No gain showed in a whole cluster under `query`. Five overloaded nodes took 35.0, 32.4 and 31.2 µs per document at f72c94a, and 32.5, 31.9 and 33.2 at 529bd64, which has many other changes too.
+Collector pauses were not measured.
+
+A hub query still had slices of 10-15 ms for building the hub's edges, 7-9 ms for resizing the dictionary's hash table and, under `demand`, 14 ms in the manifest writer.
+The hash table and the row tables still grow by copying, and a hub's frontier has an object per supplier.
+
+Guards of backward chains were not deferred until the walk holds one of their links: a URL is demanded by any link query, however the walk found it, so that would change the manifest.
+
+## Link hints under `demand`
+An owner may follow only links that are certain to be demanded. If a term satisfies one guard, and another guard adds only that the term has some properties, the term's own document decides.
+`CertainLinks` finds those cases, and the hint lists the required predicates. `DemandPropertyTest` checks that every hinted URL is demanded.
+
+On two local nodes in the `all-private` world at 3 queries a second, the first result took 522 ms at the median and 934 at p99, against 537 and 946 under `query` (one run each, 148 queries).
+`demand` without hints was not run there.
