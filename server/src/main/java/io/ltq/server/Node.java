@@ -231,7 +231,7 @@ final class Node implements AutoCloseable {
                 forwarder,
                 TimeSource.SYSTEM));
         Executor workers = resources.addPool(ThreadPools.createCpuPool("ltq-auth"));
-        ProofRegistry proofs = new ProofRegistry(membership, forwarder, TimeSource.SYSTEM);
+        ProofRegistry proofs = new ProofRegistry(keys);
         Authenticator authenticator = new Authenticator(
                 config.auth(),
                 new Authenticator.ClusterServices(
@@ -244,7 +244,6 @@ final class Node implements AutoCloseable {
                 .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(
                         new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
-                .andThen(proofs::addRoutes)
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
                 .andThen(new StaticResources()::addRoutes));
     }

@@ -3,6 +3,7 @@ package io.ltq.server;
 import static io.ltq.server.ApiClient.selectValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.nimbusds.jose.JOSEObjectType;
@@ -25,6 +26,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -118,9 +120,28 @@ class DpopSignInTest {
             nodes.forEach(
                     second -> submitQuery(second, token, proof).assertProblem(ErrorCode.INVALID_TOKEN, "used before"));
         }
-        node.client()
-                .send("POST", "/internal/proofs/" + "0".repeat(64), "")
-                .assertProblem(ErrorCode.NOT_FOUND, "no such resource");
+        node.client().send("POST", "/internal/key-bindings", "").assertProblem(ErrorCode.NOT_FOUND, "only nodes");
+    }
+
+    @Test
+    void rejectsAReusedProofAtNodesThatJoinedAfterItsUse() {
+        String proof = createProof();
+        assertThat(submitQuery(node, token, proof).status()).isEqualTo(201);
+        List<TestNode> successors = List.of(cluster.startNode(), cluster.startNode());
+        await().until(() -> cluster.hasBinding(successors.get(0)) && cluster.hasBinding(successors.get(1)));
+
+        cluster.members.remove(node.member());
+
+        submitQuery(successors.get(0), token, proof).assertProblem(ErrorCode.INVALID_TOKEN, "used before");
+    }
+
+    @Test
+    void answersUnavailableOnceTheWorkersHaveStopped() {
+        cluster.authWorkers = task -> {
+            throw new RejectedExecutionException("the pool is terminated");
+        };
+
+        submitQuery(node, token, createProof()).assertProblem(ErrorCode.UNAVAILABLE, "stopping");
     }
 
     @Test

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Member, Path> keyDirectories = new ConcurrentHashMap<>();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
+    volatile Executor authWorkers = Runnable::run;
     volatile List<String> trustedIssuers = List.of(issuer.getUrl());
     private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
 
@@ -94,15 +96,6 @@ final class TestCluster implements AutoCloseable {
                 registry));
         resources.<AutoCloseable>addResource(() -> service.abandonQueries("shutdown"));
         Forwarder forwarder = new Forwarder(server.getVertx(), membership, certificates);
-        ProofRegistry proofs = new ProofRegistry(membership, forwarder, authClock);
-        Authenticator authenticator = new Authenticator(
-                new AuthConfig(trustedIssuers, List.of(), true, List.of(), null, List.of(PUBLIC_URL, self.url())),
-                new Authenticator.ClusterServices(
-                        () -> trustedIssuers,
-                        new PodLookups(engine, pods, Runnable::run, TimeSource.SYSTEM),
-                        proofs::spendProof),
-                Runnable::run,
-                authClock);
         try {
             Path keyDirectory = Files.createTempDirectory("ltq-keys");
             resources.<AutoCloseable>addResource(
@@ -110,8 +103,16 @@ final class TestCluster implements AutoCloseable {
             KeyRegistry keys =
                     resources.addResource(new KeyRegistry(keyDirectory, RETENTION, membership, forwarder, clock));
             keyDirectories.put(self, keyDirectory);
-            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys)
-                    .andThen(proofs::addRoutes));
+            ProofRegistry proofs = new ProofRegistry(keys);
+            Authenticator authenticator = new Authenticator(
+                    new AuthConfig(trustedIssuers, List.of(), true, List.of(), null, List.of(PUBLIC_URL, self.url())),
+                    new Authenticator.ClusterServices(
+                            () -> trustedIssuers,
+                            new PodLookups(engine, pods, task -> authWorkers.execute(task), TimeSource.SYSTEM),
+                            proofs::spendProof),
+                    Runnable::run,
+                    authClock);
+            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,8 @@ public final class Problems {
         LtqException problem;
         if (Failures.unwrapFailure(failure) instanceof LtqException expected) {
             problem = expected;
+        } else if (Failures.unwrapFailure(failure) instanceof RejectedExecutionException) {
+            problem = new LtqException(ErrorCode.UNAVAILABLE, "this node is stopping; retry on another node");
         } else {
             LOG.error(
                     "Request failed: method={} path={}",

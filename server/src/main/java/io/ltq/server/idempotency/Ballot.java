@@ -6,9 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,6 @@ final class Ballot {
     private final int registrarCount;
     private final List<KeyBinding> replies = new ArrayList<>();
     private final CompletableFuture<KeyBinding> winner = new CompletableFuture<>();
-    private final CompletableFuture<Set<String>> loserIds = new CompletableFuture<>();
     private int failureCount;
 
     Ballot(int registrarCount) {
@@ -54,24 +51,15 @@ final class Ballot {
         return winner;
     }
 
-    /** Completes after the last reply, if there is a winner, with the other queries that registrars have. */
-    CompletableFuture<Set<String>> getLoserIds() {
-        return loserIds;
-    }
-
     private void closeBallot() {
         if (!isMajority(replies.size())) {
             winner.completeExceptionally(new LtqException(
                     ErrorCode.UNAVAILABLE,
-                    "too few of the nodes that keep this " + IdempotencyKey.HEADER + " replied; retry on any node"));
+                    "too few of the nodes that keep this " + IdempotencyKey.HEADER
+                            + " or DPoP proof replied; retry on any node"));
             return;
         }
         winner.complete(Collections.min(replies, BY_AGE));
-        String winnerId = winner.join().queryId();
-        loserIds.complete(replies.stream()
-                .map(KeyBinding::queryId)
-                .filter(id -> !id.equals(winnerId))
-                .collect(Collectors.toSet()));
     }
 
     private boolean isMajority(long count) {

@@ -95,6 +95,13 @@ public final class KeyRegistry implements AutoCloseable {
                 .thenApply(id -> id.equals(NO_QUERY_ID) ? Optional.empty() : Optional.of(id));
     }
 
+    /** Records a use of {@code key} for {@code lifetime}, and returns whether it is the first in the cluster. */
+    public CompletableFuture<Boolean> recordFirstUse(UUID key, Duration lifetime) {
+        String useId = UUID.randomUUID().toString();
+        return holdBallot(new KeyBinding(key, useId, time.getEpochMillis(), lifetime.toMillis()), Set.of())
+                .thenApply(useId::equals);
+    }
+
     @Override
     public void close() throws IOException {
         handoverThread.shutdownNow();
@@ -108,16 +115,17 @@ public final class KeyRegistry implements AutoCloseable {
         Ballot ballot = new Ballot(registrars.size());
         Registrar.Proposal proposal = new Registrar.Proposal(List.of(proposed), Set.copyOf(staleIds));
         for (Member member : registrars) {
-            sendProposal(member, proposal)
-                    .whenComplete((reply, failure) ->
-                            ballot.addReply(failure == null ? reply.bindings().get(0) : null));
+            CompletableFuture<KeyBinding> vote = sendProposal(member, proposal)
+                    .thenApply(reply -> reply.bindings().get(0));
+            vote.whenComplete((binding, failure) -> ballot.addReply(binding));
+            // A loser's binding would otherwise win once one registrar of the majority is lost. Only its own registrar
+            // is corrected, because a late vote may name the query that has since replaced a stale winner everywhere.
+            vote.thenAcceptBoth(ballot.getWinner(), (binding, winner) -> {
+                if (!binding.queryId().equals(winner.queryId())) {
+                    sendProposal(member, new Registrar.Proposal(List.of(winner), Set.of(binding.queryId())));
+                }
+            });
         }
-        // A loser's binding would otherwise win once one registrar of the majority is lost.
-        ballot.getLoserIds().thenAcceptBoth(ballot.getWinner(), (loserIds, winner) -> {
-            if (!loserIds.isEmpty()) {
-                registrars.forEach(member -> sendProposal(member, new Registrar.Proposal(List.of(winner), loserIds)));
-            }
-        });
         return ballot.getWinner().thenApply(KeyBinding::queryId);
     }
 

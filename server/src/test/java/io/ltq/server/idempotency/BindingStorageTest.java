@@ -80,7 +80,6 @@ class BindingStorageTest {
         ballot.addReply(null);
 
         assertThat(ballot.getWinner().join().queryId()).isEqualTo("first");
-        assertThat(ballot.getLoserIds()).isCompletedWithValue(Set.of("retry"));
     }
 
     @Test
