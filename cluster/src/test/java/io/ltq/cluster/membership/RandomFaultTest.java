@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.balance.ShardPlanner;
+import io.ltq.cluster.membership.view.ShardTable;
 import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
@@ -51,7 +54,9 @@ class RandomFaultTest {
     /** Before each fault, a whole round of samples shows random nodes as slow. */
     @Test
     void keepsPodLimitAndRecoversWithChangingShardTables() {
-        LongStream.range(0, Long.getLong("ltq.seedCount", 60))
+        long seedCount = Long.getLong("ltq.seedCount", 60);
+        Set<ShardTable> tables = ConcurrentHashMap.newKeySet();
+        LongStream.range(0, seedCount)
                 .parallel()
                 .forEach(seed -> runFaults(seed, (cluster, index) -> {
                     Simulation simulation = cluster.getSimulation();
@@ -67,8 +72,11 @@ class RandomFaultTest {
                         });
                     }
                     simulation.runFor(simulation.drawDuration(10_000));
+                    tables.add(cluster.getCoordinator().getView().layout().shards());
                     injectFault(cluster, index, RandomFaultTest::createPatternPolicy);
                 }));
+
+        assertThat((long) tables.size()).as("the tables that took effect").isGreaterThan(seedCount);
     }
 
     private static FetchPolicy createPatternPolicy(int number) {

@@ -21,11 +21,12 @@ class ShardBalancingTest {
     void slowMemberGivesUpShardsUntilItKeepsUpAndRegainsThemLater() {
         reportDelays(150, index -> index == SLOW_INDEX ? 3 * getSharePercent(index) : 9 - index);
         assertThat(getSharePercent(SLOW_INDEX)).isBetween(8, 11);
-        assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent)).allMatch(percent -> percent <= 26);
+        assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent))
+                .allMatch(percent -> percent >= 20 && percent <= 23);
 
         reportDelays(200, index -> 4);
         assertThat(IntStream.range(0, 5).map(this::getSharePercent))
-                .allMatch(percent -> percent >= 17 && percent <= 23);
+                .allMatch(percent -> percent >= 19 && percent <= 21);
     }
 
     @Test
