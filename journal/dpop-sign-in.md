@@ -49,3 +49,7 @@ Keeping `--issuer` per node and adding a run-time list would have left rolling r
 have been removed without one. The issuers are now an ordinary policy field. A stored policy without the field gets the reading node's
 `--issuer`, in its replaced policies too; an empty default would have made the upgrade discard run-time changes. Removing the last
 issuer refuses all tokens rather than making the cluster anonymous.
+
+## One registry
+
+The [independent check](independent-check.md#feeds-keys-and-sign-in) reused proofs after restarts. They are now stored and handed over with the idempotency keys.

@@ -129,3 +129,31 @@ queries with a `timeoutMs` of 1,500 take up to 7.9 s, and all were complete. A n
 
 A new scenario for `NOT EXISTS` with an inequality failed on 146 of 320 queries, by an error in the check. It took `<x> <= <x>` for a type error. The engine returns true,
 as 0.1.0 does, and SPARQL lets an operator extension replace an error. With that rule in the reference evaluation, all 320 recorded answers match. The scenario was not repeated.
+
+## Feeds, keys and sign-in
+
+A new check, written from the contract, runs four nodes against 6,000 pods on four origins, one of them uniform. Every body has a serial number, texts name their reader,
+and responses have ten kinds of cache headers. It offers 15 feed queries a second from nine templates, and 45 to hot documents, with every credential type but client credentials.
+Oxigraph evaluates the rows and the link queries, and each complete `demand` answer is also compared with the whole world. Clients repeat keys and proofs.
+Faults are kills, drains, pauses, an emptied disk, a lost quorum, two restarts together, and a kill of all processes after a twentyfold burst.
+
+The last of four runs, at ea1e980 with the fixes below, accepted 10,337 queries. Rows, offsets, manifests, labels, freshness, sharing, `required` and `parameters` were right.
+Eleven arrivals at one pod spanned at least 1,017 ms. 43 entries were skipped with `deadline`: 42 at busy pods, and one linked from a popular pod.
+
+| Finding | State |
+| --- | --- |
+| A sign-in during a drain got 500 | Now 503 |
+| Spent proofs were forgotten when their registrars restarted or changed: 133 of 1,372 reuses passed | Proofs now share the stored registry of keys. 21 of 1,426 passed, in a run with two double restarts |
+| A late vote could write a stale key binding over its successor at every registrar | Only that vote's registrar is corrected. Found by reading the code; no test reproduces it |
+| Two nodes that join together outvote a key's or proof's registrar until the handover | **Open.** 14 of 2,620 repeated keys started a second query, 6 of 942 other bodies were accepted, and 1 of 1,185 simultaneous pairs ran twice while two nodes were down |
+| While two of four nodes start, calls with a key or proof get 503 for about 5 s | **Open** |
+
+Making a new node wait for the handover before it votes was tried and dropped. No reused proof passed, but 57 of 2,648 keys ran twice, before the correction of late votes.
+Timeouts of healthy documents in one run disappeared once each origin of the check had its own process.
+
+| Test changed since f72c94a | Strictness |
+| --- | --- |
+| `HotPodTest`, `MonitoringTest`, `BoundCredentialTest` | Stricter |
+| `OwnerSelectorTest` | Was deleted, and its replacement did not check which shards move when a node leaves. Restored |
+| `ShardBalancingTest` | Exact shares had become 17-23%. Now 19-21% |
+| `RandomFaultTest` | The same 60 seeds in total. It now also asserts that tables change |
