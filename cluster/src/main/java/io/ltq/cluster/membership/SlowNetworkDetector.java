@@ -1,10 +1,10 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.membership.balance.Medians;
 import io.ltq.cluster.membership.view.Heartbeat;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,12 +46,13 @@ final class SlowNetworkDetector {
     }
 
     int getRoundTripMillis() {
-        return computeMedian(Arrays.stream(roundTripsMillis), SAMPLE_COUNT);
+        return (int) Medians.computeLowerMedian(Arrays.stream(roundTripsMillis).asDoubleStream());
     }
 
     /** Records one read of {@code heartbeats}, in a view with {@code memberCount} members. */
     void recordHeartbeats(Collection<Heartbeat> heartbeats, int memberCount, long nowNanos) {
-        int medianMillis = computeMedian(heartbeats.stream().mapToInt(Heartbeat::roundTripMillis), heartbeats.size());
+        int medianMillis =
+                (int) Medians.computeLowerMedian(heartbeats.stream().mapToDouble(Heartbeat::roundTripMillis));
         suspected = getRoundTripMillis() - medianMillis > MAX_EXCESS_MILLIS / (selfSlow ? 2 : 1);
         if (suspected && heartbeats.size() < memberCount) {
             return;
@@ -80,10 +81,5 @@ final class SlowNetworkDetector {
 
     boolean isSelfSlow() {
         return selfSlow;
-    }
-
-    /** Returns the lower median of {@code count} values, or 0 if there is none. */
-    private static int computeMedian(IntStream values, int count) {
-        return values.sorted().skip(Math.max(0, count - 1) / 2).findFirst().orElse(0);
     }
 }

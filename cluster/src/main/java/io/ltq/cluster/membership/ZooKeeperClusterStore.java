@@ -37,12 +37,12 @@ final class ZooKeeperClusterStore implements ClusterStore {
         this.initialPolicy = initialPolicy;
     }
 
-    /** Also sets a watch, which only makes a change known sooner than the next rejected renewal would. */
     @Override
     public void close() {
         sessions.close();
     }
 
+    /** Also sets a watch, which only makes a change known sooner than the next rejected renewal would. */
     @Override
     public CompletableFuture<ClusterView> readView() {
         CompletableFuture<ClusterView> view = sessions.submitOperation((client, response) -> client.getData(

@@ -1,14 +1,13 @@
 package io.ltq.cluster.membership.balance;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The share of the requests that each node should own, relative to a full share of 1. Every query needs every owner, so a
- * node at which requests wait longer than at the others loses weight, whether its CPU or its network is the cause. It
+ * node at which requests wait longer than at the others loses weight. It
  * regains weight slowly, because each handover halves the rate of the moved pods. See journal/shard-balancing.md.
  */
 final class MemberWeights {
@@ -31,11 +30,14 @@ final class MemberWeights {
 
     /** Adapts each weight to the samples since the last call. The largest weight is always 1. */
     void adjustWeights() {
-        double medianDelay = findMedian(
-                delaysByNodeId.values().stream().map(MemberWeights::findMedian).toList());
+        Map<String, Double> mediansByNodeId = new HashMap<>();
+        delaysByNodeId.forEach((nodeId, delays) -> mediansByNodeId.put(
+                nodeId, Medians.computeLowerMedian(delays.stream().mapToDouble(Double::doubleValue))));
+        double medianDelay =
+                Medians.computeLowerMedian(mediansByNodeId.values().stream().mapToDouble(Double::doubleValue));
         Map<String, Double> weights = new HashMap<>();
-        delaysByNodeId.forEach((nodeId, delays) ->
-                weights.put(nodeId, adjustWeight(getWeight(nodeId), medianDelay / findMedian(delays))));
+        mediansByNodeId.forEach(
+                (nodeId, delay) -> weights.put(nodeId, adjustWeight(getWeight(nodeId), medianDelay / delay)));
         double maxWeight = weights.values().stream().max(Double::compare).orElse(1.0);
         weights.replaceAll((nodeId, weight) -> Math.max(INCREASE, weight / maxWeight));
         weights.values().removeIf(weight -> weight >= 1);
@@ -61,14 +63,5 @@ final class MemberWeights {
             return weight * (MIN_DECREASE_FACTOR + speed);
         }
         return speed > NORMAL_SPEED ? Math.min(1, weight + INCREASE) : weight;
-    }
-
-    /** Returns the lower of two middle values, so that the faster of two nodes is the reference; 0 without values. */
-    private static double findMedian(Collection<Double> values) {
-        return values.stream()
-                .sorted()
-                .skip(Math.max(0, values.size() - 1) / 2)
-                .findFirst()
-                .orElse(0.0);
     }
 }
