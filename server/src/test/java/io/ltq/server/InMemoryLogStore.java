@@ -8,7 +8,6 @@ import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.engine.spi.QueryLog;
-import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +15,12 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** One node's view of query logs that a test's nodes share in memory. */
-final class InMemoryLogStore implements QueryLogStore {
+public class InMemoryLogStore implements QueryLogStore {
     /** The log of one query. Guarded by itself. */
-    static final class StoredLog {
+    public static final class StoredLog {
         private final List<byte[]> records = new ArrayList<>();
         private LogWriter writer;
         private boolean fenced;
@@ -31,24 +31,24 @@ final class InMemoryLogStore implements QueryLogStore {
             appendedAtNanos += error.toNanos();
         }
 
-        synchronized LogWriter getWriter() {
+        public synchronized LogWriter getWriter() {
             return writer;
         }
     }
 
     private final Map<String, StoredLog> logs;
     private final Member self;
-    private final TimeSource clock;
+    private final LongSupplier nanoClock;
 
-    InMemoryLogStore(Map<String, StoredLog> logs, Member self, TimeSource clock) {
-        this.clock = clock;
+    public InMemoryLogStore(Map<String, StoredLog> logs, Member self, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.logs = logs;
         this.self = self;
     }
 
     @Override
     public CompletableFuture<WritableLog> createLog() {
-        String queryId = UUID.randomUUID().toString();
+        String queryId = createQueryId();
         logs.put(queryId, new StoredLog());
         return accessLog(queryId, log -> openLog(queryId, log, 0));
     }
@@ -62,7 +62,8 @@ final class InMemoryLogStore implements QueryLogStore {
     public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
         return accessLog(queryId, log -> {
             log.fenced |= log.writer.equals(writer);
-            return new RecoveredLog(List.copyOf(log.records), Duration.ofNanos(clock.getNanos() - log.appendedAtNanos));
+            return new RecoveredLog(
+                    List.copyOf(log.records), Duration.ofNanos(nanoClock.getAsLong() - log.appendedAtNanos));
         });
     }
 
@@ -84,7 +85,7 @@ final class InMemoryLogStore implements QueryLogStore {
                 return accessLog(queryId, unused -> {
                     requireWriter(!log.fenced && log.writer.equals(writer));
                     log.records.add(record);
-                    log.appendedAtNanos = clock.getNanos();
+                    log.appendedAtNanos = nanoClock.getAsLong();
                     return null;
                 });
             }
@@ -101,7 +102,11 @@ final class InMemoryLogStore implements QueryLogStore {
         }
     }
 
-    private <T> CompletableFuture<T> accessLog(String queryId, Function<StoredLog, T> action) {
+    protected String createQueryId() {
+        return UUID.randomUUID().toString();
+    }
+
+    protected <T> CompletableFuture<T> accessLog(String queryId, Function<StoredLog, T> action) {
         return CompletableFuture.completedFuture(logs.get(queryId)).thenApply(log -> {
             if (log == null) {
                 throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no log has the id " + queryId);

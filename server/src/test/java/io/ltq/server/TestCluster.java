@@ -86,7 +86,8 @@ final class TestCluster implements AutoCloseable {
                         () -> membersWithoutMemory.contains(self) ? 1 : 0),
                 1));
         MeterRegistry registry = new SimpleMeterRegistry();
-        ClusterAccess cluster = new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock), readiness);
+        ClusterAccess cluster =
+                new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock::getNanos), readiness);
         LocalQueries localQueries = new LocalQueries(RETENTION, 0, clock);
         QueryService service =
                 resources.addResource(new QueryService(cluster, engine, admission, localQueries, registry));

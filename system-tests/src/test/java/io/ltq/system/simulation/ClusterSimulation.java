@@ -3,6 +3,7 @@ package io.ltq.system.simulation;
 import io.ltq.cluster.membership.SimulatedCoordinator;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.server.InMemoryLogStore;
 import io.ltq.system.simulation.os.Host;
 import io.ltq.system.simulation.os.Network;
 import io.ltq.system.simulation.os.SimulatedProcess;
@@ -47,7 +48,7 @@ final class ClusterSimulation {
     final Host logHost;
     final List<Host> nodeHosts;
     final List<PodServer> servers = new ArrayList<>();
-    final Map<String, SimulatedLogStore.StoredLog> logsById = new HashMap<>();
+    final Map<String, InMemoryLogStore.StoredLog> logsById = new HashMap<>();
 
     private final World world;
     private final PodRecord podRecord = new PodRecord();
@@ -164,7 +165,7 @@ final class ClusterSimulation {
                 queries.stream().filter(query -> query.terminalEvent != null).count(),
                 queries.stream().filter(query -> query.refusedAsBusy).count(),
                 logsById.values().stream()
-                        .mapToInt(SimulatedLogStore.StoredLog::getClaimCount)
+                        .mapToInt(log -> log.getWriter().generation())
                         .sum(),
                 podRecord.arrivalsByPod.values().stream().mapToInt(List::size).sum());
     }
