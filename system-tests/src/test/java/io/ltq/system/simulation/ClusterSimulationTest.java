@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.system.simulation.ClusterSimulation.Result;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,9 @@ import org.junit.jupiter.api.condition.EnabledIf;
         value = "io.ltq.fetch.Transports#isEpoll",
         disabledReason = "the simulated sockets report Linux's error numbers")
 class ClusterSimulationTest {
+    /** One seed per core exhausts the test heap on a large machine. */
+    private static final int MAX_CONCURRENT_SEED_COUNT = 6;
+
     @Test
     void keepsPromises() {
         runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 4));
@@ -40,10 +45,13 @@ class ClusterSimulationTest {
     }
 
     private static List<Result> runSeeds(long firstSeed, long seedCount) {
-        List<Result> results = LongStream.range(firstSeed, firstSeed + seedCount)
+        ForkJoinPool pool = new ForkJoinPool(MAX_CONCURRENT_SEED_COUNT);
+        ForkJoinTask<List<Result>> task = pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
                 .mapToObj(ClusterSimulation::runSeed)
-                .toList();
+                .toList());
+        pool.shutdown();
+        List<Result> results = task.join();
         assertThat(results.stream()
                         .filter(result -> !result.violations().isEmpty())
                         .map(Result::describeViolations))

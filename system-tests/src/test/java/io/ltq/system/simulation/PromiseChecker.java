@@ -154,6 +154,7 @@ final class PromiseChecker {
                 || world.isStalled(pod)
                 || outages.stream()
                         .anyMatch(outage -> outage.serverIndex() == world.getServerIndex(pod)
+                                && outage.reasons().contains(reason)
                                 && outage.startNanos() <= query.endedNanos
                                 && outage.endNanos() + OUTAGE_RECOVERY_TIME.toNanos() >= query.submittedNanos);
     }

@@ -107,7 +107,7 @@ final class SimulatedNode {
                 List.of(queryLoop),
                 Map.of("network_loops", ImmutableList.copyOf(networkLoops)),
                 fetcher::getPeerLoads,
-                fetcher::getQueuedRequestCount,
+                podFetcher::getBacklogDelayNanos,
                 podFetcher::hasWidespreadBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
