@@ -36,6 +36,12 @@ public record DocumentUrl(String text, int pathStart, Representation representat
         return text.length() > MAX_LENGTH ? null : new DocumentUrl(text, pathStart, representation);
     }
 
+    /** An enum's own hash code varies by process, and so would the collisions in the cache's tables. */
+    @Override
+    public int hashCode() {
+        return 31 * text.hashCode() + representation.ordinal();
+    }
+
     /** Returns the key under which responses are stored and requests are joined. */
     public String getCacheKey() {
         return representation.qualifyUrl(text);
