@@ -40,8 +40,11 @@ retransmits a lost response with exponential backoff, so it arrives seconds afte
 answered at once. Such a request is now repeated if the node lacked its lease while it was open. A stalled HTTP/1.1 pod therefore costs
 a second timeout after a lease loss. After the change, seeds 0 to 799 passed, including one that had skipped documents at its deadline.
 
-**Open: a paused server and a change of owner together exceed the limit,** in 2 of 20 seeds. The server reads the requests of both
-owners at once, because the successor does not know of those in its buffers. The checker counts such requests per sender.
+**A paused server and a change of owner together exceeded the limit,** in 2 of 20 seeds. The server read the requests of both
+owners at once. The checker first counted such requests per sender; since [the fix](permit-handover.md#a-paused-server) it counts per pod.
+
+**A slow node skipped a working pod,** in 1 of 200 seeds. Its packets to the pods were delayed by 2.3 s, and it began a read probe
+0.5 s after it had begun to count that probe's silence. The silence now starts with the probe.
 
 A delay of 2.2 s only between one owner and the pods made a query reach its deadline. The node cannot tell that from slow pods, and the
 label is right, so the checker allows `deadline` there.

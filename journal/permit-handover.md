@@ -36,6 +36,27 @@ version had a proof sketch and failed at seed 3.
 
 After these fixes 12,000 seeds of 40 faults each passed, and each run recovered to full permits.
 
+## A paused server
+
+A paused server keeps up to seven unanswered requests per pod in its socket buffers. The successor took their permits after the arrival
+bound, so the server read 14 or more at once when it resumed. With a pause and a node fault drawn together, 16 of 24 seeds of
+`ClusterSimulationTest` failed.
+
+| Option | Verdict |
+| --- | --- |
+| The old owner confirms the view only when its requests have been read | Not built. One paused server would hold up every handover for two minutes, and a drained node exits sooner |
+| The old owner publishes the origins with unread requests | Not built. It does nothing after a crash |
+| The successor waits only if its own first request is answered late | Not built. The server may have resumed just before that request |
+| The successor sends nothing until a read probe has succeeded | Not built. It would cover any number of owners, but delays the first permits at every quiet origin by a probe and a second |
+| The former owner's requests count until a second after the server has answered a later one | Chosen. It covers crashes too, and the standby permits are not delayed |
+
+All of 60 such seeds now pass. A busy origin supplies the response within tens of milliseconds. At an origin that the new owner has not
+read since the change, a pod has three permits until 1.5 s after the first response. That applies for two minutes, and would have slowed the first
+queries of every new cluster, so a node that has used no permit for two minutes says so in its heartbeat and is not counted.
+
+Each successor takes the same three standby permits, so a second change of owner during one pause can still add three requests. The checker allows
+exactly that.
+
 ## Limits
 
 A crashed node that never returns is never known to have stopped. Holding back a permit for it forever would starve

@@ -24,6 +24,9 @@ public interface SendAuthority {
     /** The assumed bound on the time that a request needs to reach the pod once its server has read it or a later one. */
     long FORWARDING_BOUND_NANOS = 500_000_000L;
 
+    /** The assumed bound on a pause of a server, during which requests wait in its socket buffers. */
+    long MAX_SERVER_PAUSE_NANOS = 120_000_000_000L;
+
     /** The authority of a process that shares its pods with no other. */
     SendAuthority EXCLUSIVE = (shard, nowNanos) -> POD_PERMIT_COUNT;
 
@@ -36,6 +39,16 @@ public interface SendAuthority {
      */
     default int getMaxInTransitCount() {
         return POD_PERMIT_COUNT;
+    }
+
+    /** Returns false if {@link #countFormerRequests} is 0 for every shard and the last {@link #MAX_SERVER_PAUSE_NANOS}. */
+    default boolean hasFormerOwners(long nowNanos) {
+        return false;
+    }
+
+    /** Returns how many requests of a former owner to one pod of {@code shard} can reach the server after {@code sinceNanos}. */
+    default int countFormerRequests(int shard, long sinceNanos) {
+        return 0;
     }
 
     /** Returns the requests per second for each pod of {@code origin}, by which the other counts are scaled. */

@@ -22,8 +22,12 @@ final class LeaseAuthority implements SendAuthority {
     private volatile @Nullable Lease lease;
     private boolean revoked;
 
-    LeaseAuthority(PermitTable initialTable) {
+    /** Before this time, a server may hold an unread request of this process. */
+    private volatile long idleFromNanos;
+
+    LeaseAuthority(PermitTable initialTable, long nowNanos) {
         table = initialTable;
+        idleFromNanos = nowNanos;
     }
 
     @Override
@@ -32,12 +36,32 @@ final class LeaseAuthority implements SendAuthority {
         if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {
             return 0;
         }
+        // The lease's expiry changes only with a renewal, so the event loops seldom write this field.
+        long idleNanos = currentLease.expiryNanos() + ARRIVAL_BOUND_NANOS + MAX_SERVER_PAUSE_NANOS;
+        if (idleNanos - idleFromNanos > 0) {
+            idleFromNanos = idleNanos;
+        }
         int permitCount =
                 Math.min(currentLease.table().getPermitCount(shard, nowNanos), table.getPermitCount(shard, nowNanos));
         Registration self = currentLease.table().getSelf();
         return self != null && currentLease.expiryNanos() - nowNanos <= self.reducedLeaseNanos()
                 ? Math.min(permitCount, self.maxInTransitCount())
                 : permitCount;
+    }
+
+    @Override
+    public boolean hasFormerOwners(long nowNanos) {
+        return table.getFormerOwners().hasUnreadRequests(nowNanos);
+    }
+
+    @Override
+    public int countFormerRequests(int shard, long sinceNanos) {
+        return table.getFormerOwners().countRequests(shard, sinceNanos);
+    }
+
+    /** Returns whether this node's successors need not wait for evidence that servers read. */
+    boolean isIdle(long nowNanos) {
+        return nowNanos - idleFromNanos >= 0 && !table.getFormerOwners().hasPrunedRequests(nowNanos);
     }
 
     boolean hasLease(long nowNanos) {

@@ -75,8 +75,8 @@ final class MembershipProtocol {
         this.detector = new FailureDetector(joinPlanner.config(), time.getNanos());
         this.lateRenewals = new LateRenewalDetector(joinPlanner.config(), time.getNanos());
         ClusterView placeholder = ClusterView.createEmpty("", joinPlanner.startupPolicy());
-        this.authority =
-                new LeaseAuthority(new PermitTable(placeholder, joinPlanner.self(), null, leaseNanos, time.getNanos()));
+        this.authority = new LeaseAuthority(
+                new PermitTable(placeholder, joinPlanner.self(), null, leaseNanos, time.getNanos()), time.getNanos());
     }
 
     LeaseAuthority getAuthority() {
@@ -155,7 +155,8 @@ final class MembershipProtocol {
                 acknowledgedLayoutVersion,
                 partitions.getUnreachableIds(view, startNanos),
                 lateRenewals.isSelfLate(),
-                slowNetwork.getRoundTripMillis());
+                slowNetwork.getRoundTripMillis(),
+                authority.isIdle(startNanos));
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
             lateRenewals.recordRenewal(startNanos, time.getNanos());
@@ -243,7 +244,7 @@ final class MembershipProtocol {
             case STARTING, RUNNING ->
                 hasSlowNetwork() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
             case DRAINING -> view.withDrainingMember(self.id());
-            case STOPPED -> view.withoutStoppedMember(self.id());
+            case STOPPED -> view.withoutStoppedMember(self.id(), authority.isIdle(time.getNanos()));
         };
     }
 

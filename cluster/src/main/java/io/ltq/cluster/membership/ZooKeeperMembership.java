@@ -147,6 +147,16 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     }
 
     @Override
+    public boolean hasFormerOwners(long nowNanos) {
+        return authority.hasFormerOwners(nowNanos);
+    }
+
+    @Override
+    public int countFormerRequests(int shard, long sinceNanos) {
+        return authority.countFormerRequests(shard, sinceNanos);
+    }
+
+    @Override
     public int getMaxInTransitCount() {
         return settings.config().getMaxInTransitCount();
     }

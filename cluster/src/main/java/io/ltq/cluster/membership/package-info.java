@@ -17,6 +17,9 @@
  *       latest after {@code PermitTable.MAX_HOLDBACK_DURATION}.
  * </ol>
  *
+ * <p>At each origin, the third stage also waits for a response that shows that its server is not paused ({@code
+ * FormerOwners}).
+ *
  * <p>docs/guarantees.md lists the assumptions.
  */
 @NullMarked

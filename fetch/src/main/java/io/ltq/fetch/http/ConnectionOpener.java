@@ -1,8 +1,8 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.RETENTION_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 import static java.util.Objects.requireNonNullElse;
@@ -171,7 +171,7 @@ final class ConnectionOpener {
                 pacer.recordConnectTime(nowNanos - startNanos);
             }
             boolean needed = pool.getWaitingCount() > 0 && !acceptedOthers && !client.isClosed();
-            if (needed && nowNanos - startNanos < RETENTION_NANOS && tryRetainAttempt()) {
+            if (needed && nowNanos - startNanos < MAX_SERVER_PAUSE_NANOS && tryRetainAttempt()) {
                 scheduleCheck(TRANSIT_NANOS);
             } else {
                 pendingStep.completeExceptionally(new TimeoutException());

@@ -33,7 +33,6 @@ final class ReadProbe extends Evidence {
     ReadProbe(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
-        expectReaction(client.clock.getNanos());
     }
 
     /** Starts a probe if the previous one has succeeded or its connection, or the reply after that, has taken too long. */
@@ -60,6 +59,10 @@ final class ReadProbe extends Evidence {
 
     private void startProbe(long startNanos) {
         nextProbeNanos = startNanos + SILENCE_NANOS;
+        // A busy event loop may start the first probe late, which is no silence of the server.
+        if (!isReactionDue()) {
+            expectReaction(startNanos);
+        }
         CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, () -> {});
         CompletableFuture<Boolean> current = new CompletableFuture<>();
         outcome = current;

@@ -1,6 +1,6 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.RETENTION_NANOS;
+import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
 import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -60,7 +60,7 @@ final class UnreadRequests {
             return true;
         }
         if (entry.request().connection.getEvidence().hasServerReadUntil(entry.evidenceStartNanos())
-                || nowNanos - entry.resetNanos() >= RETENTION_NANOS) {
+                || nowNanos - entry.resetNanos() >= MAX_SERVER_PAUSE_NANOS) {
             entry.request().boundArrivalAfterReset(entry.resetNanos(), nowNanos);
             return true;
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PodExchange implements Exchange {
     /** The parts of one scheduler that an exchange calls. */
-    record Handlers(WriteGate gate, StragglerMonitor stragglers, ResponseHandler responses) {}
+    record Handlers(PermitSource permits, WriteGate gate, StragglerMonitor stragglers, ResponseHandler responses) {}
 
     final PodRequest request;
 
@@ -161,6 +161,7 @@ final class PodExchange implements Exchange {
     @Override
     public boolean onHead(ResponseHead head) {
         handlers.stragglers().recordResponse(this);
+        handlers.permits().recordResponse(request);
         request.pod.limiter.recordArrivalDelay(latestArrivalNanos - startNanos);
         documentHead = handlers.responses().acceptHead(this, head) ? head : null;
         return documentHead != null;

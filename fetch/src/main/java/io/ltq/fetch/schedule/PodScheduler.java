@@ -38,6 +38,7 @@ public final class PodScheduler {
     private final Prefetcher prefetcher = new Prefetcher();
     private final List<Pod> duePods = new ArrayList<>();
     private final PodTable pods;
+    private final PermitSource permits;
     private final WaiterOutcomes outcomes;
     private final CacheRefresher refresher;
     private final RequestCoalescer coalescer;
@@ -58,6 +59,7 @@ public final class PodScheduler {
         this.counters = counters;
         cache = new ResponseCache(cacheBudget, clock);
         pods = new PodTable(wheel, authority);
+        permits = new PermitSource(authority, clock);
         outcomes = new WaiterOutcomes(host, clock, counters);
         refresher = new CacheRefresher(host, clock, counters, demand);
         coalescer = new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache);
@@ -66,7 +68,8 @@ public final class PodScheduler {
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
         RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers);
         PodExchange.Handlers handlers = new PodExchange.Handlers(
-                new WriteGate(host, authority, clock, counters, wheel, discovery, outcomes),
+                permits,
+                new WriteGate(host, permits, clock, counters, wheel, discovery, outcomes),
                 stragglers,
                 new ResponseHandler(counters, retries, discovery, coalescer));
         dispatcher = new RequestDispatcher(host, authority, clock, wheel, outcomes, handlers);
@@ -146,6 +149,7 @@ public final class PodScheduler {
         demand.advanceTime(clock.getNanos());
         refresher.refreshDueDocuments();
         cache.evictResponses();
+        permits.removeExpiredOrigins();
     }
 
     /** Returns a view of the keys of the pods whose permits this scheduler holds. */

@@ -193,6 +193,6 @@ final class RequestDispatcher {
     }
 
     private int getPermitCount(Pod pod) {
-        return authority.getPermitCount(pod.location.shard(), clock.getMonotonicNanos());
+        return handlers.permits().getPermitCount(pod.location);
     }
 }

@@ -3,7 +3,6 @@ package io.ltq.fetch.schedule;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.Exchange;
 
 /**
@@ -15,7 +14,7 @@ import io.ltq.fetch.http.Exchange;
  */
 final class WriteGate {
     private final SchedulerHost host;
-    private final SendAuthority authority;
+    private final PermitSource permits;
     private final RunningClock clock;
     private final FetchCounters counters;
     private final TimingWheel wheel;
@@ -24,14 +23,14 @@ final class WriteGate {
 
     WriteGate(
             SchedulerHost host,
-            SendAuthority authority,
+            PermitSource permits,
             RunningClock clock,
             FetchCounters counters,
             TimingWheel wheel,
             StorageDiscovery discovery,
             WaiterOutcomes outcomes) {
         this.host = host;
-        this.authority = authority;
+        this.permits = permits;
         this.clock = clock;
         this.counters = counters;
         this.wheel = wheel;
@@ -40,7 +39,7 @@ final class WriteGate {
     }
 
     boolean isAuthorized(PodRequest request) {
-        return getPermitCount(request) > 0;
+        return permits.getPermitCount(request.location) > 0;
     }
 
     long getWaitNanos(PodExchange exchange) {
@@ -55,7 +54,7 @@ final class WriteGate {
         }
         long nowNanos = clock.updateTime();
         // The policy is read after the permits, because it changes before permits are granted under it.
-        int permitCount = getPermitCount(request);
+        int permitCount = permits.getPermitCount(request.location);
         boolean permitted = request.locator.equals(host.getLocator())
                 && request.isNeeded()
                 && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope))
@@ -114,9 +113,5 @@ final class WriteGate {
             pod.limiter.cancelReservation();
             wheel.schedulePod(pod, clock.getNanos());
         }
-    }
-
-    private int getPermitCount(PodRequest request) {
-        return authority.getPermitCount(request.location.shard(), clock.getMonotonicNanos());
     }
 }

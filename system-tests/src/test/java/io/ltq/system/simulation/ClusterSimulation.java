@@ -1,34 +1,27 @@
 package io.ltq.system.simulation;
 
-import io.ltq.cluster.membership.SimulatedCoordinator;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.FetchPolicy;
-import io.ltq.server.InMemoryLogStore;
 import io.ltq.system.simulation.os.Host;
-import io.ltq.system.simulation.os.Network;
-import io.ltq.system.simulation.os.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Nodes, pod servers and clients on one thread and one simulated clock. The seed decides the topology, the queries, the faults and
- * every delay. No real socket is opened. See journal/cluster-simulation.md.
+ * Load and faults on a {@link SimulatedCluster}, checked against the promises. The seed decides the topology, the queries, the
+ * faults and every delay. See journal/cluster-simulation.md.
  */
 final class ClusterSimulation {
     private static final int SERVER_COUNT = 2;
     private static final int USER_COUNT = 20;
     private static final Duration LOAD_DURATION = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration CLIENT_SILENCE_TIMEOUT = Duration.ofSeconds(2);
 
     record Result(long seed, List<String> violations, List<String> faults, Counts counts, String traceHash) {
         String describeViolations() {
@@ -41,89 +34,55 @@ final class ClusterSimulation {
     /** Shows how much a run has exercised. */
     record Counts(long endedCount, long busyCount, long takeoverCount, long podRequestCount) {}
 
-    final Simulation simulation;
-    final Network network;
-    final SimulatedCoordinator coordinator;
-    final Host coordinatorHost;
-    final Host logHost;
-    final List<Host> nodeHosts;
-    final List<PodServer> servers = new ArrayList<>();
-    final Map<String, InMemoryLogStore.StoredLog> logsById = new HashMap<>();
-
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
     private final World world;
     private final PodRecord podRecord = new PodRecord();
-    private final List<QueryRecord> queries = new ArrayList<>();
-    private final Map<String, SimulatedNode> nodesByAddress = new TreeMap<>();
+    private final List<FeedRecord> queries = new ArrayList<>();
 
     private ClusterSimulation(long seed) {
         // The first values of java.util.Random are similar for consecutive seeds.
         simulation = new Simulation(new SplittableRandom(seed).nextLong());
         Random random = simulation.getRandom();
-        network = new Network(simulation);
-        coordinatorHost = network.addHost("127.0.0.1", Duration.ZERO);
-        logHost = network.addHost("127.0.0.2", simulation.drawDuration(10));
-        nodeHosts = IntStream.rangeClosed(1, random.nextInt(3, 6))
-                .mapToObj(number -> network.addHost("127.0.1." + number, Duration.ZERO))
-                .toList();
-        List<Host> podHosts = IntStream.rangeClosed(1, SERVER_COUNT)
-                .mapToObj(number -> network.addHost("127.0.2." + number, simulation.drawDuration(40)))
-                .toList();
+        List<String> addresses = SimulatedCluster.listServerAddresses(SERVER_COUNT);
         List<String> origins =
-                podHosts.stream().map(host -> "http://" + host.getAddress()).toList();
-        world = new World(origins, random.nextInt(2, 17));
+                addresses.stream().map(address -> "http://" + address).toList();
         // The first server speaks HTTP/1.1.
-        podHosts.forEach(host -> servers.add(new PodServer(simulation, host, world, podRecord, !servers.isEmpty())));
-        coordinator = new SimulatedCoordinator(
-                simulation,
-                new FetchPolicy(
-                        origins.stream().map(origin -> origin + "/*/").toList(),
-                        origins,
-                        origins,
-                        origins.subList(1, SERVER_COUNT),
-                        true));
+        FetchPolicy policy = new FetchPolicy(
+                origins.stream().map(origin -> origin + "/*/").toList(),
+                origins,
+                origins,
+                origins.subList(1, SERVER_COUNT),
+                true);
+        cluster = new SimulatedCluster(simulation, () -> random.nextInt(3, 6), policy);
+        List<Host> podHosts = addresses.stream()
+                .map(address -> cluster.network.addHost(address, simulation.drawDuration(40)))
+                .toList();
+        world = new World(origins, random.nextInt(2, 17));
+        for (Host host : podHosts) {
+            cluster.servers.add(new PodServer(
+                    simulation, host, new WorldHandler(simulation, world, podRecord), !cluster.servers.isEmpty()));
+        }
     }
 
-    static Result runSeed(long seed) {
-        ClusterSimulation cluster = new ClusterSimulation(seed);
-        FaultInjector faults = new FaultInjector(cluster);
-        cluster.runLoad(faults);
+    /** Runs the load, and calls {@code faultAction} at random times. */
+    static Result runSeed(long seed, Consumer<FaultInjector> faultAction) {
+        ClusterSimulation run = new ClusterSimulation(seed);
+        FaultInjector faults = new FaultInjector(run.cluster);
+        run.runLoad(() -> faultAction.accept(faults));
         List<String> violations = new ArrayList<>();
-        if (!cluster.awaitRecovery()) {
+        if (!run.awaitRecovery()) {
             violations.add("no recovery within " + RECOVERY_TIMEOUT);
         }
-        violations.addAll(
-                new PromiseChecker(cluster.world, cluster.podRecord, faults.outages).findViolations(cluster.queries));
-        return new Result(seed, violations, faults.descriptions, cluster.countEvents(), cluster.network.hashTrace());
+        violations.addAll(new PromiseChecker(run.world, run.podRecord, faults.outages).findViolations(run.queries));
+        return new Result(seed, violations, faults.descriptions, run.countEvents(), run.cluster.network.hashTrace());
     }
 
-    SimulatedNode getNode(String address) {
-        return Objects.requireNonNull(nodesByAddress.get(address));
-    }
-
-    SimulatedNode drawNode() {
-        return getNode(drawElement(nodeHosts).getAddress());
-    }
-
-    <T> T drawElement(List<T> elements) {
-        return elements.get(simulation.getRandom().nextInt(elements.size()));
-    }
-
-    /** Kills the node on {@code host}, if any, and starts a new one. */
-    void restartNode(Host host) {
-        SimulatedNode previous = nodesByAddress.get(host.getAddress());
-        if (previous != null) {
-            previous.process.kill();
-        }
-        SimulatedProcess process = new SimulatedProcess(host);
-        nodesByAddress.put(host.getAddress(), process.runMain(() -> new SimulatedNode(this, host, process)));
-    }
-
-    private void runLoad(FaultInjector faults) {
-        nodeHosts.forEach(this::restartNode);
-        simulation.runUntil(this::isIdleAndReady);
+    private void runLoad(Runnable faultAction) {
+        cluster.startNodes();
         long endNanos = simulation.getNanos() + LOAD_DURATION.toNanos();
         repeatUntil(endNanos, 250, this::submitQuery);
-        repeatUntil(endNanos, simulation.getRandom().nextInt(4000, 16_000), faults::injectFault);
+        repeatUntil(endNanos, simulation.getRandom().nextInt(4000, 16_000), faultAction);
         simulation.runFor(LOAD_DURATION.plusMillis(FaultInjector.MAX_FAULT_MILLIS));
     }
 
@@ -138,13 +97,13 @@ final class ClusterSimulation {
 
     private void submitQuery() {
         Random random = simulation.getRandom();
-        QueryRecord record = new QueryRecord(
-                drawElement(List.of(FeedQuery.values())),
+        FeedRecord record = new FeedRecord(
+                cluster.drawElement(List.of(FeedQuery.values())),
                 world.getProfileUrl(random.nextInt(World.POD_COUNT)),
                 random.nextInt(5) == 0 ? null : "user-" + random.nextInt(USER_COUNT),
                 simulation.getNanos());
         queries.add(record);
-        new SimulatedClient(this, record).submitQuery();
+        new SimulatedClient(cluster, record, CLIENT_SILENCE_TIMEOUT).submitQuery();
     }
 
     private boolean awaitRecovery() {
@@ -155,16 +114,14 @@ final class ClusterSimulation {
     }
 
     private boolean isIdleAndReady() {
-        return queries.stream().noneMatch(QueryRecord::isRunning)
-                && nodesByAddress.values().stream()
-                        .allMatch(node -> node.readiness.isReady() && node.admission.isIdle());
+        return queries.stream().noneMatch(QueryRecord::isRunning) && cluster.isIdleAndReady();
     }
 
     private Counts countEvents() {
         return new Counts(
                 queries.stream().filter(query -> query.terminalEvent != null).count(),
                 queries.stream().filter(query -> query.refusedAsBusy).count(),
-                logsById.values().stream()
+                cluster.logsById.values().stream()
                         .mapToInt(log -> log.getWriter().generation())
                         .sum(),
                 podRecord.arrivalsByPod.values().stream().mapToInt(List::size).sum());

@@ -6,6 +6,7 @@ import io.ltq.system.simulation.ClusterSimulation.Result;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,13 +22,21 @@ class ClusterSimulationTest {
 
     @Test
     void keepsPromises() {
-        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 4));
+        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 4), FaultInjector::injectFault);
+    }
+
+    @Test
+    void keepsPromisesWhenPodsOfPausedServerChangeOwner() {
+        runSeeds(
+                Long.getLong("ltq.firstSeed", 0),
+                Long.getLong("ltq.seedCount", 4),
+                FaultInjector::injectOwnerChangeAtPausedServer);
     }
 
     @Test
     @Tag("slow")
     void keepsPromisesWithManySeeds() {
-        assertThat(runSeeds(0, 200))
+        assertThat(runSeeds(0, 200, FaultInjector::injectFault))
                 .extracting(Result::counts)
                 .anyMatch(counts -> counts.takeoverCount() > 0)
                 .anyMatch(counts -> counts.busyCount() > 0);
@@ -37,18 +46,18 @@ class ClusterSimulationTest {
     void producesSameTraceForSameSeed() {
         List<Result> results = LongStream.of(0, 1, 0)
                 .parallel()
-                .mapToObj(ClusterSimulation::runSeed)
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, FaultInjector::injectFault))
                 .toList();
 
         assertThat(results.get(2)).isEqualTo(results.get(0));
         assertThat(results.get(1).traceHash()).isNotEqualTo(results.get(0).traceHash());
     }
 
-    private static List<Result> runSeeds(long firstSeed, long seedCount) {
+    private static List<Result> runSeeds(long firstSeed, long seedCount, Consumer<FaultInjector> faultAction) {
         ForkJoinPool pool = new ForkJoinPool(MAX_CONCURRENT_SEED_COUNT);
         ForkJoinTask<List<Result>> task = pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(ClusterSimulation::runSeed)
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, faultAction))
                 .toList());
         pool.shutdown();
         List<Result> results = task.join();

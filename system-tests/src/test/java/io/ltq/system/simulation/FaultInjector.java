@@ -30,12 +30,12 @@ final class FaultInjector {
     final List<String> descriptions = new ArrayList<>();
     final List<Outage> outages = new ArrayList<>();
 
-    private final ClusterSimulation cluster;
+    private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final Random random;
     private final Map<Host, Long> nextNetworkFaultNanos = new HashMap<>();
 
-    FaultInjector(ClusterSimulation cluster) {
+    FaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
         simulation = cluster.simulation;
         random = simulation.getRandom();
@@ -52,6 +52,14 @@ final class FaultInjector {
                 simulation.schedule(simulation.drawDuration(1500), () -> injectProcessFault(host));
             }
         }
+    }
+
+    /** Pauses a server, and meanwhile lets a node fail or hand over its pods. */
+    void injectOwnerChangeAtPausedServer() {
+        PodServer server = cluster.drawElement(cluster.servers);
+        Host host = cluster.drawElement(cluster.nodeHosts);
+        recordOutage(server, EnumSet.allOf(Reason.class), pauseServer(server));
+        simulation.schedule(simulation.drawDuration(1500), () -> injectProcessFault(host));
     }
 
     private void injectProcessFault(Host host) {
@@ -135,12 +143,15 @@ final class FaultInjector {
                 simulation.schedule(duration, server::restartProcess);
             }
             case 1 -> duration = isolateHost(server.host);
-            default -> {
-                duration = beginFault("pause", server.host);
-                server.getProcess().pauseFor(duration);
-            }
+            default -> duration = pauseServer(server);
         }
         recordOutage(server, EnumSet.allOf(Reason.class), duration);
+    }
+
+    private Duration pauseServer(PodServer server) {
+        Duration duration = beginFault("pause", server.host);
+        server.getProcess().pauseFor(duration);
+        return duration;
     }
 
     private void recordOutage(PodServer server, Set<Reason> reasons, Duration duration) {

@@ -17,7 +17,6 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -29,13 +28,14 @@ import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** One origin of the {@link World}, behind Netty's HTTP/1.1 or HTTP/2 codec. A request arrives when this process reads it. */
+/** One origin, behind Netty's HTTP/1.1 or HTTP/2 codec. A request arrives when this process reads it. */
 final class PodServer {
     /** A token is the user's name, a full stop, and padding to the size of a JWT. */
     private static final Pattern AUTHORIZATION = Pattern.compile("Bearer ([^.]+)\\..*");
@@ -45,22 +45,31 @@ final class PodServer {
     /** Exceeds the time that the server needs to read its sockets after a pause. */
     private static final Duration BUFFER_READ_TIME = Duration.ofMillis(100);
 
+    /** {@code buffered} is whether the request may have waited in a socket buffer while the server was paused. */
+    record Call(ChannelHandlerContext context, @Nullable String user, boolean buffered) {
+        String getSenderAddress() {
+            return ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
+        }
+
+        void sendResponse(FullHttpResponse response, Duration delay) {
+            context.executor().schedule(() -> context.writeAndFlush(response), delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
     final Host host;
 
     private final Simulation simulation;
-    private final World world;
-    private final PodRecord record;
+    private final BiConsumer<HttpRequest, Call> handler;
     private final boolean http2;
-    private final int maxResponseMillis;
+
     private SimulatedProcess process;
 
-    PodServer(Simulation simulation, Host host, World world, PodRecord record, boolean http2) {
+    PodServer(Simulation simulation, Host host, BiConsumer<HttpRequest, Call> handler, boolean http2) {
         this.simulation = simulation;
         this.host = host;
-        this.world = world;
-        this.record = record;
+        this.handler = handler;
         this.http2 = http2;
-        maxResponseMillis = simulation.getRandom().nextBoolean() ? 20 : 400;
+
         process = startProcess();
     }
 
@@ -113,35 +122,7 @@ final class PodServer {
         };
     }
 
-    private FullHttpResponse createResponse(World.Location location, HttpHeaders requestHeaders) {
-        Matcher authorization = AUTHORIZATION.matcher(requestHeaders.get("authorization", ""));
-        String user = authorization.matches() ? authorization.group(1) : null;
-        World.Visibility visibility = world.getVisibility(location);
-        if (visibility == World.Visibility.ABSENT) {
-            return createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]);
-        }
-        if (visibility == World.Visibility.PRIVATE && user == null) {
-            return createResponse(HttpResponseStatus.UNAUTHORIZED, new byte[0]);
-        }
-        Document document = world.createDocument(location, user, simulation.getNanos());
-        byte[] body = document.encodeTurtle();
-        record.recordBody(body, new PodRecord.Served(document, simulation.getNanos()));
-        String entityTag = "\"" + Arrays.hashCode(body) + "\"";
-        FullHttpResponse response = entityTag.equals(requestHeaders.get("if-none-match"))
-                ? createResponse(HttpResponseStatus.NOT_MODIFIED, new byte[0])
-                : createResponse(HttpResponseStatus.OK, body);
-        response.headers().set("content-type", "text/turtle").set("etag", entityTag);
-        if (visibility == World.Visibility.PUBLIC) {
-            response.headers().set("cache-control", "public, max-age=" + World.MAX_AGE_SECONDS);
-        } else {
-            response.headers()
-                    .set("cache-control", "max-age=" + World.MAX_AGE_SECONDS)
-                    .set("vary", "Authorization");
-        }
-        return response;
-    }
-
-    private static FullHttpResponse createResponse(HttpResponseStatus status, byte[] body) {
+    static FullHttpResponse createResponse(HttpResponseStatus status, byte[] body) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
         if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
@@ -153,20 +134,10 @@ final class PodServer {
     private final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
-            World.Location location = World.Location.parseUrl(request.uri());
-            String senderAddress = ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
+            Matcher authorization = AUTHORIZATION.matcher(request.headers().get("authorization", ""));
             boolean buffered = simulation.getNanos() - process.getPausedUntilNanos() < BUFFER_READ_TIME.toNanos();
-            record.recordArrival(
-                    location.pod(),
-                    new PodRecord.Arrival(Duration.ofNanos(simulation.getNanos()), senderAddress, buffered));
-            if (!world.isStalled(location.pod())) {
-                FullHttpResponse response = createResponse(location, request.headers());
-                context.executor()
-                        .schedule(
-                                () -> context.writeAndFlush(response),
-                                simulation.drawDuration(maxResponseMillis).toNanos(),
-                                TimeUnit.NANOSECONDS);
-            }
+            handler.accept(
+                    request, new Call(context, authorization.matches() ? authorization.group(1) : null, buffered));
         }
 
         @Override

@@ -11,6 +11,7 @@ import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reason;
+import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +40,9 @@ final class PromiseChecker {
         this.outages = outages;
     }
 
-    List<String> findViolations(List<QueryRecord> queries) {
+    List<String> findViolations(List<FeedRecord> queries) {
         pods.arrivalsByPod.forEach(this::checkPodLimit);
-        for (QueryRecord query : queries) {
+        for (FeedRecord query : queries) {
             query.errors.forEach(error -> addViolation("failed call", query, error));
             if (query.terminalEvent instanceof QueryEvent.End end) {
                 checkStream(query, end);
@@ -54,26 +54,28 @@ final class PromiseChecker {
         return violations;
     }
 
-    /** An owner cannot know which requests of its predecessor a paused server still holds, so those count per sender. */
     private void checkPodLimit(int pod, List<PodRecord.Arrival> arrivals) {
-        checkArrivalRate(
-                pod, arrivals.stream().filter(arrival -> !arrival.buffered()).toList());
-        arrivals.stream()
-                .collect(Collectors.groupingBy(PodRecord.Arrival::senderAddress))
-                .values()
-                .forEach(ofSender -> checkArrivalRate(pod, ofSender));
-    }
-
-    private void checkArrivalRate(int pod, List<PodRecord.Arrival> arrivals) {
-        for (int first = 0, last = SendAuthority.POD_PERMIT_COUNT; last < arrivals.size(); first++, last++) {
-            if (arrivals.get(last).time().minus(arrivals.get(first).time()).toSeconds() == 0) {
-                violations.add("pod limit: " + world.getProfileUrl(pod) + " " + arrivals.subList(first, last + 1));
+        for (int first = 0, last = 0; last < arrivals.size(); last++) {
+            while (arrivals.get(last).time().minus(arrivals.get(first).time()).toSeconds() > 0) {
+                first++;
+            }
+            List<PodRecord.Arrival> window = arrivals.subList(first, last + 1);
+            if (window.size() > getArrivalLimit(window)) {
+                violations.add("pod limit: " + world.getProfileUrl(pod) + " " + window);
                 return;
             }
         }
     }
 
-    private void checkStream(QueryRecord query, QueryEvent.End end) {
+    /** Each change of owner after the first during one pause of a server may add the standby permits. */
+    private static long getArrivalLimit(List<PodRecord.Arrival> window) {
+        long senderCount =
+                window.stream().map(PodRecord.Arrival::senderAddress).distinct().count();
+        long laterChangeCount = window.get(0).buffered() ? Math.max(0, senderCount - 2) : 0;
+        return SendAuthority.POD_PERMIT_COUNT + laterChangeCount * MembershipConfig.DEFAULT.standbyPermitCount();
+    }
+
+    private void checkStream(FeedRecord query, QueryEvent.End end) {
         List<Integer> offsets = query.rows.stream().map(QueryEvent.Row::offset).toList();
         if (!offsets.equals(IntStream.range(0, end.rowCount()).boxed().toList())) {
             addViolation("wrong offsets", query, offsets);
@@ -86,7 +88,7 @@ final class PromiseChecker {
         }
     }
 
-    private void checkAnswer(QueryRecord query, QueryEvent.End end) {
+    private void checkAnswer(FeedRecord query, QueryEvent.End end) {
         FeedQuery.Answer expected = query.query.evaluateOver(query.seedUrl, findReadDocuments(query));
         checkMultiset(
                 "rows",
@@ -113,7 +115,7 @@ final class PromiseChecker {
     }
 
     /** Returns the versions that the manifest names, and checks that the query was allowed to read them. */
-    private Map<String, Document> findReadDocuments(QueryRecord query) {
+    private Map<String, Document> findReadDocuments(FeedRecord query) {
         Map<String, Document> documentsByUrl = new HashMap<>();
         for (ManifestEntry entry : query.manifest) {
             PodRecord.Served served = pods.servedBySha256.get(entry.sha256());
@@ -127,7 +129,7 @@ final class PromiseChecker {
         return documentsByUrl;
     }
 
-    private void checkSharing(QueryRecord query, ManifestEntry entry, PodRecord.Served served) {
+    private void checkSharing(FeedRecord query, ManifestEntry entry, PodRecord.Served served) {
         boolean isShared = entry.reason() == Reason.ANONYMOUS_COPY
                 || world.getVisibility(World.Location.parseUrl(entry.url())) == World.Visibility.PUBLIC;
         if (!Objects.equals(served.document().reader(), isShared ? null : query.user)) {
@@ -138,7 +140,7 @@ final class PromiseChecker {
         }
     }
 
-    private Outcome getExpectedOutcome(World.Location location, QueryRecord query) {
+    private Outcome getExpectedOutcome(World.Location location, FeedRecord query) {
         return switch (world.getVisibility(location)) {
             case PUBLIC, PERSONALIZED -> Outcome.READ;
             case PRIVATE -> query.user == null ? Outcome.DENIED : Outcome.READ;
@@ -147,7 +149,7 @@ final class PromiseChecker {
     }
 
     /** A fault of a node may cost time, but no document. */
-    private boolean isCausedByPod(Reason reason, int pod, QueryRecord query) {
+    private boolean isCausedByPod(Reason reason, int pod, FeedRecord query) {
         boolean isSaturation =
                 reason == Reason.POD_RATE_LIMIT || reason == Reason.ANONYMOUS_COPY || reason == Reason.DEADLINE;
         return (isSaturation && world.isHot(pod))
@@ -159,7 +161,7 @@ final class PromiseChecker {
                                 && outage.endNanos() + OUTAGE_RECOVERY_TIME.toNanos() >= query.submittedNanos);
     }
 
-    private <T> void checkMultiset(String name, QueryRecord query, Collection<T> actual, Collection<T> expected) {
+    private <T> void checkMultiset(String name, FeedRecord query, Collection<T> actual, Collection<T> expected) {
         Multiset<T> actualCounts = LinkedHashMultiset.create(actual);
         Multiset<T> expectedCounts = LinkedHashMultiset.create(expected);
         if (!actualCounts.equals(expectedCounts)) {
@@ -175,7 +177,7 @@ final class PromiseChecker {
         return Maps.transformValues(row.bindings(), RdfTerm::value);
     }
 
-    private void addViolation(String kind, QueryRecord query, @Nullable Object detail) {
+    private void addViolation(String kind, FeedRecord query, @Nullable Object detail) {
         violations.add("%s: %s from %d to %d ms: %.500s"
                 .formatted(
                         kind,

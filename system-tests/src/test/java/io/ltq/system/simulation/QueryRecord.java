@@ -2,14 +2,14 @@ package io.ltq.system.simulation;
 
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one client has sent and received, over all its streams. */
-final class QueryRecord {
-    final FeedQuery query;
-    final String seedUrl;
+class QueryRecord {
+    final QueryRequest request;
     final @Nullable String user;
     final long submittedNanos;
 
@@ -28,9 +28,8 @@ final class QueryRecord {
     long endedNanos;
     boolean refusedAsBusy;
 
-    QueryRecord(FeedQuery query, String seedUrl, @Nullable String user, long submittedNanos) {
-        this.query = query;
-        this.seedUrl = seedUrl;
+    QueryRecord(QueryRequest request, @Nullable String user, long submittedNanos) {
+        this.request = request;
         this.user = user;
         this.submittedNanos = submittedNanos;
     }

@@ -4,6 +4,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.engine.execution.EventCursor;
 import io.ltq.engine.execution.QueryHandle;
@@ -18,17 +19,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Submits one query and reads its events. When a stream ends early or is silent, it resumes at a random node. */
+/** Submits one query and reads its events. When a stream ends early or is silent, it resumes at another node. */
 final class SimulatedClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
 
-    private final ClusterSimulation cluster;
+    final QueryRecord record;
+
+    private final SimulatedCluster cluster;
     private final Simulation simulation;
-    private final QueryRecord record;
+    private final Duration silenceTimeout;
     private final Identity identity;
+    private @Nullable Call currentCall;
+    private @Nullable SimulatedNode lastStreamNode;
 
-    SimulatedClient(ClusterSimulation cluster, QueryRecord record) {
+    SimulatedClient(SimulatedCluster cluster, QueryRecord record, Duration silenceTimeout) {
+        this.silenceTimeout = silenceTimeout;
         this.cluster = cluster;
         this.record = record;
         simulation = cluster.simulation;
@@ -38,8 +43,8 @@ final class SimulatedClient {
     }
 
     void submitQuery() {
-        QueryRequest request = record.query.createRequest(record.seedUrl);
-        Submission submission = Submission.of(Objects.requireNonNullElse(record.user, record.seedUrl), request);
+        QueryRequest request = record.request;
+        Submission submission = Submission.of(Objects.requireNonNullElse(record.user, request.query()), request);
         SimulatedNode node = cluster.drawNode();
         Call call = new Call();
         node.startQuery(request, identity, submission)
@@ -47,12 +52,28 @@ final class SimulatedClient {
                 .exceptionally(call::handleFailure);
     }
 
+    boolean isReadingFrom(SimulatedNode node) {
+        return node.equals(lastStreamNode);
+    }
+
+    /** Ends the current call at once, as the kernel of a killed node does. */
+    void resetConnection() {
+        Objects.requireNonNull(currentCall).closeCall();
+    }
+
+    private SimulatedNode drawOtherNode() {
+        SimulatedNode node = cluster.drawNode();
+        return node.equals(lastStreamNode) ? drawOtherNode() : node;
+    }
+
     /** One HTTP call. */
     private final class Call {
         private long lastReceiptNanos = simulation.getNanos();
+        private boolean opened;
         private boolean closed;
 
         Call() {
+            currentCall = this;
             checkSilence();
         }
 
@@ -65,12 +86,9 @@ final class SimulatedClient {
                         if (location instanceof QueryLocation.Local local) {
                             openStream(node, local.query());
                         } else if (mayForward) {
-                            resumeQuery(
-                                    cluster.getNode(((QueryLocation.Remote) location)
-                                            .member()
-                                            .host()),
-                                    queryId,
-                                    false);
+                            Member writer = ((QueryLocation.Remote) location).member();
+                            resumeQuery(cluster.getNode(writer.host()), queryId, false);
+                            checkForwarding(node, writer);
                         } else {
                             closeCall();
                         }
@@ -79,6 +97,8 @@ final class SimulatedClient {
         }
 
         void openStream(SimulatedNode node, QueryHandle query) {
+            opened = true;
+            lastStreamNode = node;
             readEvents(node, query, new EventCursor(query, record.rows.size()));
         }
 
@@ -91,6 +111,19 @@ final class SimulatedClient {
             }
             closeCall();
             return null;
+        }
+
+        /** As in the API, a forwarded call without a response ends when the writer is removed. */
+        private void checkForwarding(SimulatedNode node, Member writer) {
+            if (closed || opened) {
+                return;
+            }
+            if (node.membership.getMembers().contains(writer)) {
+                node.apiThread.schedule(
+                        () -> checkForwarding(node, writer), POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            } else {
+                closeCall();
+            }
         }
 
         private void readEvents(SimulatedNode node, QueryHandle query, EventCursor cursor) {
@@ -124,7 +157,7 @@ final class SimulatedClient {
         }
 
         private void checkSilence() {
-            Duration remaining = SILENCE_TIMEOUT.minusNanos(simulation.getNanos() - lastReceiptNanos);
+            Duration remaining = silenceTimeout.minusNanos(simulation.getNanos() - lastReceiptNanos);
             if (remaining.isZero()) {
                 closeCall();
             } else {
@@ -135,7 +168,7 @@ final class SimulatedClient {
         private void closeCall() {
             String queryId = record.id;
             if (!closed && queryId != null && record.isRunning()) {
-                simulation.schedule(POLL_INTERVAL, () -> new Call().resumeQuery(cluster.drawNode(), queryId, true));
+                simulation.schedule(POLL_INTERVAL, () -> new Call().resumeQuery(drawOtherNode(), queryId, true));
             }
             closed = true;
         }

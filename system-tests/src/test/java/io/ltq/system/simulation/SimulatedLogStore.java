@@ -17,12 +17,12 @@ import java.util.function.Function;
 final class SimulatedLogStore extends InMemoryLogStore {
     private static final Duration RETRANSMISSION_INTERVAL = Duration.ofMillis(200);
 
-    private final ClusterSimulation cluster;
+    private final SimulatedCluster cluster;
     private final Executor thread;
     private final MessageQueue requests;
     private final MessageQueue responses;
 
-    SimulatedLogStore(ClusterSimulation cluster, Member self, Host host, Executor thread) {
+    SimulatedLogStore(SimulatedCluster cluster, Member self, Host host, Executor thread) {
         super(cluster.logsById, self, cluster.simulation::getNanos);
         this.cluster = cluster;
         this.thread = thread;

@@ -76,7 +76,7 @@ final class SimulatedNode {
     private final LocalQueries localQueries;
 
     /** To be called from {@link SimulatedProcess#runMain}. */
-    SimulatedNode(ClusterSimulation cluster, Host host, SimulatedProcess process) throws IOException {
+    SimulatedNode(SimulatedCluster cluster, Host host, SimulatedProcess process) throws IOException {
         this.process = process;
         Random random = cluster.simulation.getRandom();
         member = new Member(

@@ -78,7 +78,7 @@ public record ClusterView(
         Stream<Registration> others = listRegistrations().stream().filter(other -> !other.hasAddressOf(member));
         return withRegistrations(Stream.concat(others, Stream.of(added)).toList())
                 .withSenders((retired, registration, sender) ->
-                        registration.hasAddressOf(member) ? sender.withStopped() : sender);
+                        registration.hasAddressOf(member) ? sender.withStopped(false) : sender);
     }
 
     /** Removes a member that may just have renewed its lease. */
@@ -89,10 +89,10 @@ public record ClusterView(
     }
 
     /** Removes a member that has given up its lease and has no request in progress. */
-    public ClusterView withoutStoppedMember(int id) {
+    public ClusterView withoutStoppedMember(int id, boolean idle) {
         return withoutMember(id)
                 .withSenders((retired, registration, sender) ->
-                        registration.id() == id ? sender.withLeaseLimit(0, 0).withStopped() : sender);
+                        registration.id() == id ? sender.withLeaseLimit(0, 0).withStopped(idle) : sender);
     }
 
     /** Removes a member whose last renewal, {@code heartbeat}, began at least {@code silenceNanos} ago. */
@@ -116,7 +116,7 @@ public record ClusterView(
         return withSenders((retired, registration, sender) -> {
             Heartbeat heartbeat = heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL);
             return heartbeat.acknowledgedLayoutVersion() > retired.version()
-                    ? sender.withLeaseLimit(0, 0).withStopped()
+                    ? sender.withLeaseLimit(0, 0).withStopped(heartbeat.idle())
                     : sender;
         });
     }

@@ -10,18 +10,20 @@ import java.util.Set;
  * @param unreachableIds the registrations to which the member has no connection
  * @param late whether the member's last answered renewal took too long to keep a lease without interruption
  * @param roundTripMillis the median duration of the member's recent renewals
+ * @param idle whether no server can hold an unread request that the member, or a former owner whom only it remembers, has sent
  */
 public record Heartbeat(
         int layoutVersion,
         int acknowledgedLayoutVersion,
         Set<Integer> unreachableIds,
         boolean late,
-        int roundTripMillis) {
+        int roundTripMillis,
+        boolean idle) {
     /** The heartbeat of a member that has never held a lease. */
-    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0);
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0, false);
 
     /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
     public Heartbeat withUnknownLayout() {
-        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late, roundTripMillis);
+        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late, roundTripMillis, idle);
     }
 }

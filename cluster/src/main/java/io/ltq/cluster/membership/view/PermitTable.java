@@ -24,6 +24,7 @@ public final class PermitTable {
     private final ClusterView view;
     private final @Nullable Registration self;
     private final ReleaseTimes releaseTimes;
+    private final FormerOwners formerOwners;
 
     /** Oldest first; the last is the current layout's. */
     private final List<ShardAllocator> allocators;
@@ -47,6 +48,8 @@ public final class PermitTable {
                 && view.listRegistrations().stream().allMatch(member -> member.state() == MemberState.ACTIVE);
         this.releaseTimes =
                 new ReleaseTimes(view, previous == null ? null : previous.releaseTimes, leaseNanos, nowNanos);
+        this.formerOwners =
+                new FormerOwners(view, self, releaseTimes, previous == null ? null : previous.formerOwners, nowNanos);
         this.allocators = Stream.concat(
                         view.retiredLayouts().stream().map(RetiredLayout::layout), Stream.of(view.layout()))
                 .map(ShardAllocator::new)
@@ -80,6 +83,10 @@ public final class PermitTable {
             permits[shard] = result;
         }
         return result.permitCount();
+    }
+
+    public FormerOwners getFormerOwners() {
+        return formerOwners;
     }
 
     /** Returns whether every member has acquired its allocation, apart from permits that are held back. */

@@ -36,6 +36,11 @@ final class ReleaseTimes {
                     nowNanos + holdbackDurationNanos);
         }
 
+        /** Returns by when the requests in transit have arrived, or lie in the socket buffers of a paused server. */
+        long getArrivalNanos() {
+            return inTransitNanos - WINDOW_NANOS;
+        }
+
         boolean isComplete(long nowNanos) {
             return nowNanos - inTransitNanos >= 0 && nowNanos - holdbackNanos >= 0;
         }

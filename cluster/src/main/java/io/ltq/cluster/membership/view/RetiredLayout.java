@@ -16,16 +16,17 @@ public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
      *     ended that long before
      * @param reducedLeaseNanos for how long before that end the member has used none of its standby permits
      * @param stopped whether the member is known to have no request between its lease check and the socket write
+     * @param idle whether the member has stopped, and knows that no server can hold an unread request of its shards
      */
-    public record Sender(long remainingLeaseNanos, long reducedLeaseNanos, boolean stopped) {
-        Sender withStopped() {
-            return new Sender(remainingLeaseNanos, reducedLeaseNanos, true);
+    public record Sender(long remainingLeaseNanos, long reducedLeaseNanos, boolean stopped, boolean idle) {
+        Sender withStopped(boolean knownIdle) {
+            return new Sender(remainingLeaseNanos, reducedLeaseNanos, true, idle || knownIdle);
         }
 
         Sender withLeaseLimit(long maxRemainingNanos, long reducedNanos) {
             long remainingNanos = Math.min(remainingLeaseNanos, maxRemainingNanos);
             long fullUseNanos = Math.min(remainingLeaseNanos - reducedLeaseNanos, maxRemainingNanos - reducedNanos);
-            return new Sender(remainingNanos, remainingNanos - fullUseNanos, stopped);
+            return new Sender(remainingNanos, remainingNanos - fullUseNanos, stopped, idle);
         }
     }
 
@@ -33,7 +34,8 @@ public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
         Map<Integer, Sender> senders = new TreeMap<>();
         for (Registration registration : layout.registrations()) {
             senders.put(
-                    registration.id(), new Sender(registration.leaseNanos(), registration.reducedLeaseNanos(), false));
+                    registration.id(),
+                    new Sender(registration.leaseNanos(), registration.reducedLeaseNanos(), false, false));
         }
         return new RetiredLayout(layout, senders);
     }

@@ -1,7 +1,6 @@
 package io.ltq.fetch.http.congestion;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** The time scales by which the HTTP client judges servers and paths. See journal/http-evidence.md. */
@@ -22,9 +21,6 @@ public final class NetworkTimes {
 
     /** The most by which congestion or missing evidence postpones a timeout. */
     public static final long GRACE_NANOS = SECONDS.toNanos(15);
-
-    /** Bounds the memory and the connections for a server that never reacts. */
-    public static final long RETENTION_NANOS = MINUTES.toNanos(2);
 
     private NetworkTimes() {}
 }

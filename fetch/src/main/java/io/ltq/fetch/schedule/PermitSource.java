@@ -1,0 +1,109 @@
+package io.ltq.fetch.schedule;
+
+import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
+import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
+import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
+
+import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.pod.PodLocation;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The number of permits that a pod has: those of the authority, less a former owner's requests that the server may not have read.
+ *
+ * <p>Invariant: such requests count until a second after the server has answered one that was sent after their arrival. A
+ * server that is paused during a change of owner therefore reads no more than the limit when it resumes. Times are on the
+ * monotonic clock. Confined to the scheduler's event loop. See journal/permit-handover.md.
+ */
+final class PermitSource {
+    private final SendAuthority authority;
+    private final RunningClock clock;
+
+    /** Filled only while there are former owners; the least recently used is first. */
+    private final Map<String, ServerReads> readsByOrigin = new LinkedHashMap<>(16, 0.75f, true);
+
+    PermitSource(SendAuthority authority, RunningClock clock) {
+        this.authority = authority;
+        this.clock = clock;
+    }
+
+    int getPermitCount(PodLocation location) {
+        long nowNanos = clock.getMonotonicNanos();
+        int permitCount = authority.getPermitCount(location.shard(), nowNanos);
+        if (permitCount == 0 || !authority.hasFormerOwners(nowNanos)) {
+            return permitCount;
+        }
+        ServerReads reads = readsByOrigin.get(location.rules().origin());
+        long readUntilNanos = reads == null ? nowNanos - MAX_SERVER_PAUSE_NANOS : reads.getReadUntilNanos(nowNanos);
+        int unreadCount = authority.countFormerRequests(location.shard(), readUntilNanos);
+        // Without standby permits, no request would otherwise obtain the response that ends the wait.
+        return Math.min(permitCount, Math.max(1, POD_PERMIT_COUNT - unreadCount));
+    }
+
+    void recordResponse(PodRequest request) {
+        long nowNanos = clock.getMonotonicNanos();
+        if (authority.hasFormerOwners(nowNanos)) {
+            readsByOrigin
+                    .computeIfAbsent(request.location.rules().origin(), origin -> new ServerReads(nowNanos))
+                    .recordResponse(request.sentAtNanos, nowNanos);
+        }
+    }
+
+    void removeExpiredOrigins() {
+        Iterator<ServerReads> iterator = readsByOrigin.values().iterator();
+        while (iterator.hasNext()
+                && clock.getMonotonicNanos() - iterator.next().lastResponseNanos > MAX_SERVER_PAUSE_NANOS) {
+            iterator.remove();
+        }
+    }
+
+    /** How far one origin's server has read. */
+    private static final class ServerReads {
+        /** What reached the server's host before {@code sentNanos} stops counting at its pod at {@code releaseNanos}. */
+        private record Sample(long sentNanos, long releaseNanos) {}
+
+        private final ArrayDeque<Sample> samples = new ArrayDeque<>(2);
+        private long readUntilNanos;
+        private long lastResponseNanos;
+
+        /** By when the server has read what it received during its last silence. */
+        private long caughtUpNanos;
+
+        ServerReads(long nowNanos) {
+            readUntilNanos = nowNanos - MAX_SERVER_PAUSE_NANOS;
+            lastResponseNanos = readUntilNanos;
+        }
+
+        void recordResponse(long sentNanos, long nowNanos) {
+            // After a silence the server may have just resumed, and reads its connections in any order.
+            if (nowNanos - lastResponseNanos > FORWARDING_BOUND_NANOS) {
+                caughtUpNanos = nowNanos + FORWARDING_BOUND_NANOS;
+            }
+            lastResponseNanos = nowNanos;
+            long knownNanos =
+                    samples.isEmpty() ? readUntilNanos : samples.getLast().sentNanos();
+            if (sentNanos - knownNanos >= RunningClock.MAX_TICK_NANOS) {
+                applyDueSamples(nowNanos);
+                samples.add(new Sample(
+                        sentNanos,
+                        nowNanos + Math.max(0, caughtUpNanos - nowNanos) + PermitLimiter.RELEASE_DELAY_NANOS));
+            }
+        }
+
+        /** Returns the time before which all requests that reached the server's host have stopped counting. */
+        long getReadUntilNanos(long nowNanos) {
+            applyDueSamples(nowNanos);
+            return nowNanos - Math.min(nowNanos - readUntilNanos, MAX_SERVER_PAUSE_NANOS);
+        }
+
+        private void applyDueSamples(long nowNanos) {
+            while (!samples.isEmpty() && nowNanos - samples.getFirst().releaseNanos() >= 0) {
+                readUntilNanos = samples.remove().sentNanos();
+            }
+        }
+    }
+}
