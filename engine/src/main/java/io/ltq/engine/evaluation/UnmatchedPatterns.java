@@ -26,7 +26,7 @@ final class UnmatchedPatterns {
             TriplePath source = table.getPattern().source();
             if (source != null) {
                 Set<Node> predicates = matchedPredicatesBySource.computeIfAbsent(source, unused -> new HashSet<>());
-                if (table.getTable().getRowCount() > 0) {
+                if (table.hasMatch()) {
                     predicates.add(table.getPattern().triple().getPredicate());
                 }
             }

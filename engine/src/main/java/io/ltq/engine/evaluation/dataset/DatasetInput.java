@@ -62,22 +62,29 @@ public final class DatasetInput {
     /** Returns a table that will receive the distinct solutions of {@code pattern}. */
     public RowTable createPatternTable(TriplePattern pattern) {
         return sharedTables == null
-                ? addPatternTable(pattern)
+                ? addPatternTable(pattern, null).getTable()
                 : sharedTables.computeIfAbsent(
-                        new TableKey(pattern.triple(), pattern.graph()), key -> addPatternTable(pattern));
+                        new TableKey(pattern.triple(), pattern.graph()),
+                        key -> addPatternTable(pattern, null).getTable());
     }
 
-    private RowTable addPatternTable(TriplePattern pattern) {
+    /** Returns a new table that will receive the distinct solutions of {@code pattern} for the subjects that it admits. */
+    public PatternTable createDeferringTable(TriplePattern pattern) {
+        return addPatternTable(pattern, new DeferredTriples(registry));
+    }
+
+    private PatternTable addPatternTable(TriplePattern pattern, @Nullable DeferredTriples deferredTriples) {
         GraphScope graph = pattern.graph();
         needsUrls |= graph.slot() != GraphScope.MERGED || graph.documentUrls() != null;
-        PatternTable created = new PatternTable(pattern, createUrlTest(graph.documentUrls()), dictionary, registry);
+        PatternTable created =
+                new PatternTable(pattern, createUrlTest(graph.documentUrls()), deferredTriples, dictionary, registry);
         patternTables.add(created);
         int predicate = created.getSelector().predicate();
         PatternTable[] previous = tablesByPredicate.get(predicate);
         PatternTable[] extended = Arrays.copyOf(previous, previous.length + 1);
         extended[previous.length] = created;
         tablesByPredicate.put(predicate, extended);
-        return created.getTable();
+        return created;
     }
 
     /** Returns a new table that will receive the URL, in all {@code slots}, of each document in {@code documentUrls}. */
@@ -104,12 +111,11 @@ public final class DatasetInput {
 
     public void addTriple(int subject, int predicate, int object, int documentIndex) {
         int url = urlOfDocument.getValue(documentIndex);
-        row[SUPPORT_SLOT] = SupportGraph.ofDocument(documentIndex);
         for (PatternTable table : tablesByPredicate.get(predicate)) {
-            matchCount += table.addTriple(subject, predicate, object, url, row) ? 1 : 0;
+            matchCount += table.addTriple(subject, predicate, object, url, documentIndex, row) ? 1 : 0;
         }
         for (PatternTable table : tablesByPredicate.get(NONE)) {
-            matchCount += table.addTriple(subject, predicate, object, url, row) ? 1 : 0;
+            matchCount += table.addTriple(subject, predicate, object, url, documentIndex, row) ? 1 : 0;
         }
     }
 
@@ -119,7 +125,7 @@ public final class DatasetInput {
         return tables.length > 0 && areUnjoined(tables, term) && areUnjoined(tablesByPredicate.get(NONE), term);
     }
 
-    /** Returns the number of rows in all tables. The answer cannot change while it stays the same. */
+    /** Returns the number of rows that have entered a table on arrival. The answer cannot change while it stays the same. */
     public long getMatchCount() {
         return matchCount;
     }

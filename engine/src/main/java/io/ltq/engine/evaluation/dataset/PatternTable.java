@@ -1,17 +1,21 @@
 package io.ltq.engine.evaluation.dataset;
 
+import static io.ltq.engine.evaluation.state.SupportGraph.SUPPORT_SLOT;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
+import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.StateRegistry;
+import io.ltq.engine.evaluation.state.SupportGraph;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** The distinct solutions of one triple pattern. Each is supported by the first document that supplied it. */
+/** The distinct solutions of one triple pattern. Each is supported by one document that supplied it. */
 public final class PatternTable {
     private final TriplePattern pattern;
     private final RowTable table;
@@ -25,7 +29,17 @@ public final class PatternTable {
     /** For each variable shared with the required side of an enclosing OPTIONAL, the terms that it has had there. */
     private final List<IntSet> requiredTermSets = new ArrayList<>(0);
 
-    PatternTable(TriplePattern pattern, IntPredicate includesUrl, TermDictionary dictionary, StateRegistry registry) {
+    private final @Nullable DeferredTriples deferredTriples;
+    private boolean hasMatch;
+
+    /** With {@code deferredTriples}, a solution enters the table only once its subject is admitted. */
+    PatternTable(
+            TriplePattern pattern,
+            IntPredicate includesUrl,
+            @Nullable DeferredTriples deferredTriples,
+            TermDictionary dictionary,
+            StateRegistry registry) {
+        this.deferredTriples = deferredTriples;
         this.pattern = pattern;
         this.table = new RowTable(pattern.getSlots(), registry);
         this.slots = pattern.slotOfPosition();
@@ -48,6 +62,30 @@ public final class PatternTable {
         return new TripleSelector(constants[0], constants[1], constants[2]);
     }
 
+    /** Returns whether any triple has matched, even one that is deferred. */
+    public boolean hasMatch() {
+        return hasMatch;
+    }
+
+    /** Stops deferring the triples of {@code subject}. Requires no {@link #hasTriplesToReplay}. */
+    public void admitSubject(int subject) {
+        requireNonNull(deferredTriples).admitSubject(subject);
+    }
+
+    /** Returns whether the last admitted subject has triples that are still deferred. */
+    public boolean hasTriplesToReplay() {
+        return requireNonNull(deferredTriples).hasTriplesToReplay();
+    }
+
+    /** Adds the solution of one of those triples, built in {@code row}. */
+    public void replayTriple(int[] row) {
+        requireNonNull(deferredTriples).replayTriple((subject, object, documentIndex) -> {
+            bindSlot(slots[0], subject, row);
+            bindSlot(slots[2], object, row);
+            addRow(row, documentIndex);
+        });
+    }
+
     /** Declares that this pattern is in an OPTIONAL whose required side binds one of its variables to {@code terms}. */
     public void addRequiredTerms(IntSet terms) {
         requiredTermSets.add(terms);
@@ -63,18 +101,27 @@ public final class PatternTable {
         return !requiredTermSets.isEmpty();
     }
 
-    /** Adds the triple's solution, built in {@code row}, and returns whether there was one and it was new. */
-    boolean addTriple(int subject, int predicate, int object, int url, int[] row) {
+    /** Adds the triple's solution, built in {@code row}, and returns whether the table has a new row. */
+    boolean addTriple(int subject, int predicate, int object, int url, int documentIndex, int[] row) {
         bindSlot(slots[0], subject, row);
         bindSlot(slots[1], predicate, row);
         bindSlot(slots[2], object, row);
         bindSlot(graphSlot, url, row);
         // Reading the slots back also detects a repeated variable with different terms.
-        return hasTerm(0, subject, row)
-                && hasTerm(1, predicate, row)
-                && hasTerm(2, object, row)
-                && includesUrl.test(url)
-                && table.addRowIfAbsent(row);
+        if (!hasTerm(0, subject, row)
+                || !hasTerm(1, predicate, row)
+                || !hasTerm(2, object, row)
+                || !includesUrl.test(url)) {
+            return false;
+        }
+        hasMatch = true;
+        return (deferredTriples == null || !deferredTriples.deferTriple(subject, object, documentIndex))
+                && addRow(row, documentIndex);
+    }
+
+    private boolean addRow(int[] row, int documentIndex) {
+        row[SUPPORT_SLOT] = SupportGraph.ofDocument(documentIndex);
+        return table.addRowIfAbsent(row);
     }
 
     private static void bindSlot(int slot, int term, int[] row) {

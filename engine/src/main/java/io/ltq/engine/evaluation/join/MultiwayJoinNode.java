@@ -5,6 +5,8 @@ import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.plan.Schema;
+import io.ltq.engine.evaluation.scan.PatternNode;
+import io.ltq.engine.evaluation.scan.SubjectSemiJoinNode;
 import io.ltq.engine.evaluation.scan.ValuesNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
@@ -80,11 +82,17 @@ public final class MultiwayJoinNode extends PlanNode {
         List<PlanNode> inputs = new ArrayList<>(getInputs());
         for (int index = 0; index < inputs.size(); index++) {
             if (inputs.get(index).getSchema().boundSlots().containsAll(keys.getSlots())) {
-                inputs.set(index, new MultiwayJoinNode(List.of(keys, inputs.get(index)), List.of()));
+                inputs.set(index, createSemiJoin(keys, inputs.get(index)));
                 return new MultiwayJoinNode(inputs, conditions);
             }
         }
         return this;
+    }
+
+    private static PlanNode createSemiJoin(PlanNode keys, PlanNode input) {
+        return input instanceof PatternNode pattern && SubjectSemiJoinNode.isApplicable(keys, pattern)
+                ? new SubjectSemiJoinNode(keys, pattern)
+                : new MultiwayJoinNode(List.of(keys, input), List.of());
     }
 
     @Override

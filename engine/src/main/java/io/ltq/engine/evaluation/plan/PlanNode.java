@@ -44,7 +44,7 @@ public abstract class PlanNode {
 
     /**
      * Returns a plan that may omit the rows that join with none of {@code keys}, or this one if that would save no work.
-     * The rows of {@code keys} are distinct and bind all of its slots.
+     * The rows of {@code keys} stream, are distinct and bind all of its slots.
      */
     public PlanNode addSemiJoin(PlanNode keys) {
         return this;

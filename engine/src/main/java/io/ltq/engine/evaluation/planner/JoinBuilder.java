@@ -4,7 +4,10 @@ import io.ltq.engine.evaluation.join.BinaryJoinNode;
 import io.ltq.engine.evaluation.join.JoinGraph;
 import io.ltq.engine.evaluation.join.MultiwayJoinNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
+import io.ltq.engine.evaluation.plan.SharedNode;
 import io.ltq.engine.evaluation.scan.DocumentsNode;
+import io.ltq.engine.evaluation.scan.PatternNode;
+import io.ltq.engine.evaluation.scan.SubjectSemiJoinNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +57,20 @@ final class JoinBuilder {
                         .noneMatch(input -> input.getSchema().boundSlots().containsAll(graphSlots))) {
             inputs.add(new DocumentsNode(graphSlots, scope.graph().documentUrls()));
         }
+        inputs.replaceAll(this::restrictToSharedSubjects);
         return joinPlans(inputs);
+    }
+
+    /** A shared subquery can be read twice without being evaluated twice, so it also selects a pattern's subjects. */
+    private PlanNode restrictToSharedSubjects(PlanNode input) {
+        for (PlanNode keys : inputs) {
+            if (keys instanceof SharedNode
+                    && input instanceof PatternNode pattern
+                    && SubjectSemiJoinNode.isApplicable(keys, pattern)) {
+                return new SubjectSemiJoinNode(keys, pattern);
+            }
+        }
+        return input;
     }
 
     /** Joins {@code plans} with one n-way join, except for those in which a shared variable may be unbound. */

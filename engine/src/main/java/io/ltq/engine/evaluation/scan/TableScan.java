@@ -5,7 +5,7 @@ import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.state.RowTable;
 
 /** Returns each row of a dataset table once. A join may use the rows returned so far in place. */
-public final class TableScan extends Operator {
+public class TableScan extends Operator {
     private final RowTable table;
     private int returnedRowCount;
 
@@ -15,7 +15,7 @@ public final class TableScan extends Operator {
     }
 
     @Override
-    public boolean advanceRow() {
+    public final boolean advanceRow() {
         if (!skipRow()) {
             return false;
         }
@@ -34,11 +34,11 @@ public final class TableScan extends Operator {
         return true;
     }
 
-    public RowTable getTable() {
+    public final RowTable getTable() {
         return table;
     }
 
-    public int getReturnedRowCount() {
+    public final int getReturnedRowCount() {
         return returnedRowCount;
     }
 }
