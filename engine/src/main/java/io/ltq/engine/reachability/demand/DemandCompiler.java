@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -67,7 +69,7 @@ public final class DemandCompiler {
     }
 
     private static DemandRule createUnguardedRule(String cause) {
-        return new DemandRule(List.of(EVERY_LINK), null, null, Map.of(), List.of("no guards, because " + cause));
+        return new DemandRule(List.of(EVERY_LINK), null, null, null, Map.of(), List.of("no guards, because " + cause));
     }
 
     private static void requireShortText(long characterCount) {
@@ -103,10 +105,27 @@ public final class DemandCompiler {
             requireShortText(characterCount += text.length());
             linkQueries.add(text);
         }
-        // Repeated links are harmless, but the scheduler counts the rows that have a key.
-        QueryPlan linkPlan = compileText("SELECT ?link ?linkKey ?linkSource ?linkGuard { " + formatUnion(false)
-                + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + formatUnion(true) + " } }") + " }");
-        return new DemandRule(linkQueries, linkPlan, compileTopK(), certainLinks, describeGuards());
+        QueryPlan linkPlan = compileLinkPlan(guard -> guard.linkPredicate() == null);
+        return new DemandRule(
+                linkQueries, linkPlan, compileBackwardGuards(), compileTopK(), certainLinks, describeGuards());
+    }
+
+    private DemandRule.@Nullable BackwardGuards compileBackwardGuards() {
+        Set<Node> predicates = guards.stream()
+                .map(GuardWriter.GuardText::linkPredicate)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toUnmodifiableSet());
+        return predicates.isEmpty()
+                ? null
+                : new DemandRule.BackwardGuards(compileLinkPlan(guard -> guard.linkPredicate() != null), predicates);
+    }
+
+    /** Repeated links are harmless, but the scheduler counts the rows that have a key. */
+    private QueryPlan compileLinkPlan(Predicate<GuardWriter.GuardText> isIncluded) {
+        String keyedUnion = formatUnion(isIncluded.and(guard -> guard.key() != null));
+        return compileText("SELECT ?link ?linkKey ?linkSource ?linkGuard { "
+                + formatUnion(isIncluded.and(guard -> guard.key() == null))
+                + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + keyedUnion + " } }") + " }");
     }
 
     private QueryPlan compileText(String body) {
@@ -137,11 +156,9 @@ public final class DemandCompiler {
         return "SELECT DISTINCT (" + guard.link() + " AS ?link) WHERE {\n  " + String.join("\n  ", lines) + "\n}";
     }
 
-    private String formatUnion(boolean hasKey) {
+    private String formatUnion(Predicate<GuardWriter.GuardText> isIncluded) {
         StringJoiner branches = new StringJoiner(" UNION ").setEmptyValue("{ VALUES ?link {} }");
-        guards.stream()
-                .filter(guard -> (guard.key() != null) == hasKey)
-                .forEach(guard -> branches.add(formatBranch(guard)));
+        guards.stream().filter(isIncluded).forEach(guard -> branches.add(formatBranch(guard)));
         return branches.toString();
     }
 

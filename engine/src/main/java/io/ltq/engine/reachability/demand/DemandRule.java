@@ -3,6 +3,7 @@ package io.ltq.engine.reachability.demand;
 import io.ltq.engine.evaluation.QueryPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * The guards of the {@code demand} rule, as the contract publishes them and as the engine evaluates them. Immutable.
  *
  * @param linkQueries self-contained SELECT queries that project {@code ?link}; they may still call NOW()
- * @param linkPlan the union of the link queries without their threshold, or null if the rule holds back no link. A row
+ * @param linkPlan the union of the other link queries than {@code backwardGuards}, without their threshold, or null if the rule holds back no link. A row
  *     is the link, the sort key that the threshold restricts, if any, the document that lists that key, if any,
  *     and the number of its guard, if that has certain links
+ * @param backwardGuards null if there is none
  * @param topK null unless a link query has a threshold
  * @param certainLinks by seed, and by the number of a guard for the links of that guard
  * @param description the guards in the query's own variables and prefixes
@@ -20,9 +22,16 @@ import org.jspecify.annotations.Nullable;
 public record DemandRule(
         List<String> linkQueries,
         @Nullable QueryPlan linkPlan,
+        @Nullable BackwardGuards backwardGuards,
         @Nullable TopK topK,
         Map<Node, CertainLinks> certainLinks,
         List<String> description) {
+    /**
+     * The guards whose link is the subject of one of their own patterns. {@code linkPlan} has the same columns as the rule's, and
+     * each of its links is the subject of a triple with one of {@code linkPredicates}.
+     */
+    public record BackwardGuards(QueryPlan linkPlan, Set<Node> linkPredicates) {}
+
     /**
      * How to compute the threshold: it is column {@code keyColumn} of row {@code rowCount}, the last, of {@code leaderPlan}.
      */

@@ -22,13 +22,15 @@ final class GuardWriter {
      * @param reducedLines an equivalent form that is cheaper to evaluate incrementally
      * @param key the variable that the threshold restricts, or null
      * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
+     * @param linkPredicate the predicate of a pattern whose subject is the link, or null
      */
     record GuardText(
             Var link,
             List<String> lines,
             List<String> reducedLines,
             @Nullable Var key,
-            boolean isKeyListed) {}
+            boolean isKeyListed,
+            @Nullable Node linkPredicate) {}
 
     private final ConditionTable table;
     private final SparqlWriter writer;
@@ -73,7 +75,19 @@ final class GuardWriter {
             reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " " + formatGroup(component) + " }");
         }
         boolean isKeyListed = key != null && !guard.conditions().get(thresholdId);
-        return new GuardText(guard.link(), lines, reducedLines, key, isKeyListed);
+        return new GuardText(guard.link(), lines, reducedLines, key, isKeyListed, findLinkPredicate(guard));
+    }
+
+    private @Nullable Node findLinkPredicate(Guard guard) {
+        for (int id : guard.conditions().stream().toArray()) {
+            if (table.getCondition(id) instanceof Condition.Pattern pattern
+                    && pattern.getSubject().equals(guard.link())
+                    && pattern.triple().isTriple()
+                    && pattern.triple().getPredicate().isURI()) {
+                return pattern.triple().getPredicate();
+            }
+        }
+        return null;
     }
 
     /**

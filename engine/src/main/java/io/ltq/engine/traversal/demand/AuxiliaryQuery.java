@@ -3,11 +3,14 @@ package io.ltq.engine.traversal.demand;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.TripleQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Evaluates a query that steers traversal, only ever over whole documents. Confined to the query's thread. */
 final class AuxiliaryQuery {
     private final Evaluator evaluator;
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
+    private final Queue<Document> unevaluatedDocuments = new ArrayDeque<>();
     private boolean hasEvaluatorWork;
 
     AuxiliaryQuery(Evaluator evaluator) {
@@ -21,8 +24,7 @@ final class AuxiliaryQuery {
 
     /** Queues a document that was read. */
     void addDocument(Document document) {
-        evaluator.addDocument(document.getIndex(), document.getUrlTerm());
-        unevaluatedTriples.addDocument(document);
+        unevaluatedDocuments.add(document);
         hasEvaluatorWork = true;
     }
 
@@ -38,6 +40,11 @@ final class AuxiliaryQuery {
 
     /** Does about {@code stepBudget} steps, and returns at least 1. Requires {@link #hasWork}. */
     int runSteps(int stepBudget) {
+        while (!unevaluatedDocuments.isEmpty()) {
+            Document document = unevaluatedDocuments.remove();
+            evaluator.addDocument(document.getIndex(), document.getUrlTerm());
+            unevaluatedTriples.addDocument(document);
+        }
         int stepCount = unevaluatedTriples.drainTriples(stepBudget);
         if (unevaluatedTriples.isEmpty()) {
             long previousCount = evaluator.getStepCount();

@@ -3,6 +3,8 @@ package io.ltq.engine.traversal.demand;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.evaluation.RowSink;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.CompiledRule;
@@ -14,9 +16,11 @@ import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.LinkGate;
 import io.ltq.engine.traversal.graph.OutgoingLinks;
 import io.ltq.engine.traversal.graph.PinnedDocument;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,7 @@ public final class DemandExtractor implements LinkExtractor {
     private final LinkGate gate;
     private final LinkExtractor walk;
     private final AuxiliaryQuery linkQuery;
+    private final @Nullable BackwardGuardQuery backwardGuards;
     private final CertainLinkIndex certainLinks;
     private final @Nullable Leaders leaders;
     private final @Nullable TopKScheduler topK;
@@ -48,8 +53,16 @@ public final class DemandExtractor implements LinkExtractor {
         gate = new LinkGate(dictionary, documents);
         pinnedDocuments.forEach(pinned -> gate.releaseUrl(pinned.urlTerm()));
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
-        linkQuery = new AuxiliaryQuery(requireNonNull(demand.linkPlan())
-                .createEvaluator(dictionary, nowEpochMillis, (terms, sortKey, rank, support) -> acceptLink(terms)));
+        RowSink linkSink = (terms, sortKey, rank, support) -> acceptLink(terms);
+        linkQuery = new AuxiliaryQuery(
+                requireNonNull(demand.linkPlan()).createEvaluator(dictionary, nowEpochMillis, linkSink));
+        DemandRule.BackwardGuards backward = demand.backwardGuards();
+        backwardGuards = backward == null
+                ? null
+                : new BackwardGuardQuery(
+                        backward.linkPlan().createEvaluator(dictionary, nowEpochMillis, linkSink),
+                        IntOpenHashSet.toSet(backward.linkPredicates().stream().mapToInt(dictionary::internNode)),
+                        gate);
         certainLinks = new CertainLinkIndex(demand.certainLinks(), dictionary);
         leaders = demand.topK() == null ? null : new Leaders(demand.topK(), dictionary, nowEpochMillis);
         topK = leaders == null ? null : new TopKScheduler(leaders, documents, gate);
@@ -58,8 +71,12 @@ public final class DemandExtractor implements LinkExtractor {
     /** The leader query needs no triple that the query itself does not select. */
     @Override
     public List<TripleSelector> getSelectors() {
-        return Stream.concat(walk.getSelectors().stream(), linkQuery.getEvaluator().getSelectors().stream())
-                .toList();
+        List<TripleSelector> selectors = new ArrayList<>(walk.getSelectors());
+        selectors.addAll(linkQuery.getEvaluator().getSelectors());
+        if (backwardGuards != null) {
+            selectors.addAll(backwardGuards.getEvaluator().getSelectors());
+        }
+        return selectors;
     }
 
     @Override
@@ -69,6 +86,9 @@ public final class DemandExtractor implements LinkExtractor {
         gate.releaseUrl(document.getUrlTerm());
         if (document.isRead()) {
             linkQuery.addDocument(document);
+            if (backwardGuards != null) {
+                backwardGuards.addDocument(document);
+            }
         }
         if (topK != null) {
             topK.onDocumentSettled(document);
@@ -83,12 +103,16 @@ public final class DemandExtractor implements LinkExtractor {
 
     @Override
     public boolean hasWork() {
-        return walk.hasWork() || linkQuery.hasWork();
+        return walk.hasWork() || linkQuery.hasWork() || (backwardGuards != null && backwardGuards.hasWork());
     }
 
     @Override
     public int runSteps(int stepBudget) {
-        return walk.runSteps(stepBudget) + (linkQuery.hasWork() ? linkQuery.runSteps(stepBudget) : 0);
+        int stepCount = walk.runSteps(stepBudget) + (linkQuery.hasWork() ? linkQuery.runSteps(stepBudget) : 0);
+        if (backwardGuards != null && backwardGuards.hasWork() && !linkQuery.hasWork()) {
+            stepCount += backwardGuards.runSteps(stepBudget);
+        }
+        return stepCount;
     }
 
     /** Returns whether there is work that waits until all responses that have arrived are read. */
@@ -123,7 +147,7 @@ public final class DemandExtractor implements LinkExtractor {
 
     /** Returns the number of steps that the link queries and their threshold have taken. */
     public long getEvaluationStepCount() {
-        return linkQuery.getEvaluator().getStepCount() + (leaders == null ? 0 : leaders.getStepCount());
+        return sumOverLinkEvaluators(Evaluator::getStepCount) + (leaders == null ? 0 : leaders.getStepCount());
     }
 
     @Override
@@ -131,8 +155,13 @@ public final class DemandExtractor implements LinkExtractor {
         return walk.getRetainedBytes()
                 + gate.getRetainedBytes()
                 + certainLinks.getRetainedBytes()
-                + linkQuery.getEvaluator().getRetainedBytes()
+                + sumOverLinkEvaluators(Evaluator::getRetainedBytes)
                 + (topK == null ? 0 : topK.getRetainedBytes());
+    }
+
+    private long sumOverLinkEvaluators(ToLongFunction<Evaluator> getCount) {
+        return getCount.applyAsLong(linkQuery.getEvaluator())
+                + (backwardGuards == null ? 0 : getCount.applyAsLong(backwardGuards.getEvaluator()));
     }
 
     private void acceptLink(int[] terms) {
