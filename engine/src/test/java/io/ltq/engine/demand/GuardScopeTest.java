@@ -41,6 +41,19 @@ class GuardScopeTest {
         assertReadsBeyondPosts("SELECT * { " + POSTS + "?post :like ?like . ?like :by ?fan }", 2, "like1", "like2");
     }
 
+    /** The author has no name, so only the guard of the chain from the city can demand a post. */
+    @Test
+    void backwardGuardDemandsLinkThatOnlyAnotherDocumentDescribes() {
+        SimulatedWeb web = fixture.getWeb();
+        web.putTurtle("ann", "<ann> :post <described>, <undescribed> . <described> :in 'Graz' .");
+
+        QueryHandle query = fixture.runQuery(
+                "SELECT * { <me> :city ?city ; :trusts ?author . ?author :name ?name ; :post ?post . ?post :in ?city }",
+                0);
+
+        assertThat(DemandFixture.listPaths(query)).containsExactlyInAnyOrder("me", "ann", "described");
+    }
+
     @Test
     void filterOnLinkHoldsItBack() {
         assertReadsBeyondPosts(

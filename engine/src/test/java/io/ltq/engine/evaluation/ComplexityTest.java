@@ -49,6 +49,24 @@ class ComplexityTest {
         checkStepCount(pattern.replace("EVEN_IDS", evenIds), MAX_STEPS_PER_NODE, expectedRowCount);
     }
 
+    @Test
+    void takesNoStepForOptionalTriplesUntilTheirSubjectJoins() {
+        EvaluationDriver driver =
+                startQuery("SELECT ?fan { ?post :in :graz OPTIONAL { ?post :like ?like . ?like :by ?fan } }");
+        driver.readDocument(":other :in :graz . :like0 :by :ann . :like7 :by :bob . :lastLike :by :eve .");
+        long initialStepCount = driver.getEvaluator().getStepCount();
+
+        driver.readDocument(IntStream.range(0, GRAPH_SIZE)
+                .mapToObj(":post :like :like%d ."::formatted)
+                .collect(Collectors.joining(" ")));
+        driver.readDocument(":post :like :like7, :lastLike . :unjoined :like :like0 .");
+        assertThat(driver.getEvaluator().getStepCount()).isEqualTo(initialStepCount);
+        assertThat(driver.getEvaluator().listUnmatchedPatterns()).isEmpty();
+
+        assertThat(driver.readDocument(":post :in :graz .").formatRows())
+                .containsExactlyInAnyOrder(":ann", ":bob", ":eve");
+    }
+
     /** Among random prices, a lower one is found after a logarithmic number of comparisons on average. */
     @Test
     void stopsComparingRowOnceNotExistsIsFalse() {

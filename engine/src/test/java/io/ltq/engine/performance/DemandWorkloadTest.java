@@ -25,6 +25,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code demand} with {@code query} on the simulator's healthy worlds, on a simulated clock. */
 class DemandWorkloadTest {
@@ -41,15 +43,19 @@ class DemandWorkloadTest {
                 .isGreaterThanOrEqualTo(6);
     }
 
-    /** It reads nine times the posts that {@code query} does within the budget, and holds back their likes. */
-    @Test
+    /** It reads several times the posts that {@code query} does within the budget, and holds back their likes. */
+    @ParameterizedTest
+    @ValueSource(ints = {QueryRequest.DEFAULT_MAX_DOCUMENTS, 80_000})
     @Tag("slow")
-    void hubFitsDefaultMemoryLimit() {
+    void hubFitsDefaultMemoryLimit(int maxDocuments) {
         World world = createWorld(WorldSettings.of(Variant.HEALTHY, Variant.HUB));
         WorkloadQuery query = new Workload(world).sampleQuery(QueryShape.HUB, new Random(1), 0);
+        QueryRequest.Builder request = createRequest(query, Reachability.Rule.DEMAND)
+                .setRequired("sn:followList")
+                .setMaxDocuments(maxDocuments)
+                .setTimeoutMs(120_000);
 
-        QueryEvent.End end = Simulation.getEnd(
-                runQuery(world, query, Reachability.Rule.DEMAND).query());
+        QueryEvent.End end = Simulation.getEnd(runQuery(world, query, request).query());
 
         assertThat(end.reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
         assertThat(end.rowCount()).isGreaterThan(10_000);
@@ -68,8 +74,8 @@ class DemandWorkloadTest {
         long actualUrlCount = 0;
         for (int index = 0; index < queryCount; index++) {
             WorkloadQuery query = workload.sampleQuery(random, 0);
-            Run expected = runQuery(world, query, Reachability.Rule.QUERY);
-            Run actual = runQuery(world, query, Reachability.Rule.DEMAND);
+            Run expected = runQuery(world, query, createRequest(query, Reachability.Rule.QUERY));
+            Run actual = runQuery(world, query, createRequest(query, Reachability.Rule.DEMAND));
 
             assertThat(Simulation.listRows(actual.query()).stream()
                             .map(QueryEvent.Row::bindings)
@@ -87,16 +93,17 @@ class DemandWorkloadTest {
         return (double) expectedUrlCount / actualUrlCount;
     }
 
-    private static Run runQuery(World world, WorkloadQuery query, Reachability.Rule rule) {
+    private static QueryRequest.Builder createRequest(WorkloadQuery query, Reachability.Rule rule) {
+        return QueryRequest.newBuilder(query.sparql()).setReachability(Reachability.ofRule(rule));
+    }
+
+    private static Run runQuery(World world, WorkloadQuery query, QueryRequest.Builder request) {
         SimulatedScheduler scheduler = new SimulatedScheduler();
         WorldFetcher fetcher = new WorldFetcher(world, scheduler);
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, fetcher, scheduler, () -> scheduler, scheduler);
-        QueryRequest request = QueryRequest.newBuilder(query.sparql())
-                .setReachability(Reachability.ofRule(rule))
-                .build();
         Caller caller = new Caller(Integer.toString(query.viewer()), null);
         CompletableFuture<QueryHandle> acceptance = engine.startQuery(
-                engine.prepareQuery(request), "query-1", caller, new SimulatedLog(scheduler, List.of()));
+                engine.prepareQuery(request.build()), "query-1", caller, new SimulatedLog(scheduler, List.of()));
         scheduler.runUntil(acceptance::isDone);
         QueryHandle handle = acceptance.join();
         long firstResultMillis = Long.MAX_VALUE;

@@ -53,7 +53,7 @@ public final class RowIndex {
         this.keyColumns = new int[keySlots.length];
         Arrays.setAll(keyColumns, index -> table.getColumn(keySlots[index]));
         this.keyFilters = new ColumnFilter[keySlots.length];
-        Arrays.setAll(keyFilters, index -> new ColumnFilter(table, keyColumns[index], registry));
+        Arrays.setAll(keyFilters, index -> table.getColumnFilter(keyColumns[index]));
     }
 
     /** Covers the table's first {@code targetRowCount} rows, and returns the number of rows that this added. */

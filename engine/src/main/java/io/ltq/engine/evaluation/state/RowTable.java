@@ -16,6 +16,7 @@ public final class RowTable implements Revertible {
     private final SlotSet slots;
     private final int[] slotOfColumn;
     private final List<RowIndex> indexes = new ArrayList<>(2);
+    private final @Nullable ColumnFilter[] filtersByColumn;
     private @Nullable RowIndex uniqueIndex;
     private int[] cells = {};
     private int rowCount;
@@ -25,6 +26,7 @@ public final class RowTable implements Revertible {
         this.registry = registry;
         this.slots = slots;
         this.slotOfColumn = slots.union(SlotSet.of(SUPPORT_SLOT)).toArray();
+        this.filtersByColumn = new ColumnFilter[slotOfColumn.length];
     }
 
     public SlotSet getSlots() {
@@ -108,6 +110,16 @@ public final class RowTable implements Revertible {
 
     public int getCell(int rowIndex, int column) {
         return cells[rowIndex * slotOfColumn.length + column];
+    }
+
+    /** Returns the one filter of {@code column}, which all indexes of this table share. */
+    ColumnFilter getColumnFilter(int column) {
+        ColumnFilter filter = filtersByColumn[column];
+        if (filter == null) {
+            filter = new ColumnFilter(this, column, registry);
+            filtersByColumn[column] = filter;
+        }
+        return filter;
     }
 
     @Override

@@ -106,13 +106,15 @@ public final class DemandExtractor implements LinkExtractor {
         return walk.hasWork() || linkQuery.hasWork() || (backwardGuards != null && backwardGuards.hasWork());
     }
 
+    /** The walk goes last, so that it need not hold the links that the same documents demand. */
     @Override
     public int runSteps(int stepBudget) {
-        int stepCount = walk.runSteps(stepBudget) + (linkQuery.hasWork() ? linkQuery.runSteps(stepBudget) : 0);
-        if (backwardGuards != null && backwardGuards.hasWork() && !linkQuery.hasWork()) {
-            stepCount += backwardGuards.runSteps(stepBudget);
+        if (linkQuery.hasWork()) {
+            return linkQuery.runSteps(stepBudget);
         }
-        return stepCount;
+        return backwardGuards != null && backwardGuards.hasWork()
+                ? backwardGuards.runSteps(stepBudget)
+                : walk.runSteps(stepBudget);
     }
 
     /** Returns whether there is work that waits until all responses that have arrived are read. */
