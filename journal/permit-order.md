@@ -24,6 +24,22 @@ Three mistakes showed in `SaturatedPodTest`, on the simulated clock:
 - Every 30 s the history forgot that the posts were private, all readers joined a new anonymous attempt, and learned their fate after
   1.3-1.4 s. No query waits for a repeated attempt any more.
 
+## Starvation by repeated reads
+`PartitionTest` failed once with seven `pod_rate_limit` at a pod that the test saturates: four users request 20 seeds of it every 3 s. Their lanes were
+forgotten between two queries, so they kept a rank that no later document of a homepage could reach. The model of that load has 3 or 4 such users,
+an outage or none, and a visit of 3, 7 or 12 documents at each of three priorities, with 40 seeds each:
+
+| Scheduler | Visits of 1,440 that were skipped or late |
+| --- | --- |
+| f72c94a | 30 |
+| Ranks, as above | 437 |
+| A lane is retained for 10 s | 139 |
+| Also: the background rank is 4, not 6, and a background request is promoted before it is judged | 20 |
+| Also: lanes outlive the pod's queue | 15 |
+
+`WorkloadModel` (40 queries/s, 60 s, one run each) is unaffected: the p99 ratio is 1.47 for 90% of the rows before and after, and 1.53 and 1.55 for the end.
+The test was right and is unchanged. All 15 visits have 12 documents, which is about a fifth of the pod's capacity within the deadline.
+
 ## Deciding within a second
 The queue is reviewed every 250 ms, now from its start and during a failover too. A waiter in its first second must fit its deadline with a
 margin of a quarter; without the margin, errors of the estimate reversed decisions after 2 s. Under a sustained excess it must be among the

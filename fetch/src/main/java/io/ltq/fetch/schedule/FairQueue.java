@@ -2,7 +2,9 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayDeque;
@@ -32,8 +34,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that ended or changed lanes is dropped when it is next seen. Confined to the pod's event loop.
  */
 final class FairQueue {
-    /** In steps of rank, of which a lane gains two when its size doubles. */
-    private static final int IMPORTANCE_STEP = 3;
+    // The base rank near the seeds is 0. A lane gains two ranks when its size doubles.
+    private static final int NORMAL_RANK = 3;
+    private static final int BACKGROUND_RANK = 4;
+
+    /** Outlasts a query, so that a user who repeats a long read does not regain a newcomer's rank and starve the others. */
+    private static final long LANE_RETENTION_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
 
     private record LaneKey(String user, int baseRank) {}
 
@@ -45,7 +51,7 @@ final class FairQueue {
         long nextTurnNanos;
 
         /** When the pod would have served its demand, if it had no other. */
-        long expiryNanos;
+        long completionNanos;
 
         Lane(LaneKey key) {
             user = key.user();
@@ -54,7 +60,7 @@ final class FairQueue {
 
         void recordDemand(long intervalNanos, long nowNanos) {
             totalCount++;
-            expiryNanos = Math.max(nowNanos, expiryNanos) + intervalNanos;
+            completionNanos = Math.max(nowNanos, completionNanos) + intervalNanos;
         }
 
         void addRequest(PodRequest request, long nowNanos) {
@@ -82,7 +88,7 @@ final class FairQueue {
     private static final Comparator<Lane> LANE_ORDER =
             comparingInt(Lane::getRank).thenComparingLong(lane -> lane.requests.element().turnNanos);
 
-    /** A lane is remembered until it expires, even without requests. */
+    /** A lane is retained after its completion, even without requests. */
     private final Map<LaneKey, Lane> lanesByKey = new HashMap<>(2);
 
     /** The lanes that may have requests. */
@@ -180,12 +186,12 @@ final class FairQueue {
     }
 
     private void forgetIdleLanes(long nowNanos) {
-        lanesByKey.values().removeIf(lane -> lane.expiryNanos <= nowNanos && lane.isEmpty());
+        lanesByKey.values().removeIf(lane -> lane.completionNanos + LANE_RETENTION_NANOS <= nowNanos && lane.isEmpty());
     }
 
     private Lane getOrCreateLane(String user, FetchPriority priority) {
-        int importance = priority.isNearSeed() ? 0 : priority.isBackground() ? 2 : 1;
-        return lanesByKey.computeIfAbsent(new LaneKey(user, importance * IMPORTANCE_STEP), Lane::new);
+        int baseRank = priority.isNearSeed() ? 0 : priority.isBackground() ? BACKGROUND_RANK : NORMAL_RANK;
+        return lanesByKey.computeIfAbsent(new LaneKey(user, baseRank), Lane::new);
     }
 
     private @Nullable PodRequest peekShared() {

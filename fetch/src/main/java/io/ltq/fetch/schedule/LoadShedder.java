@@ -86,6 +86,11 @@ final class LoadShedder {
                 continue;
             }
             if (keptCount >= minKeptCount && request.hasWaiters()) {
+                if (request.background) {
+                    // It would be promoted before this turn, so the next review judges it by its lane.
+                    queue.addForegroundRequest(request, clock.getNanos());
+                    continue;
+                }
                 long delayNanos = (keptCount + Math.min(keptCount, sharedCount) + 1) * intervalNanos;
                 request.removeWaiters(
                         waiter -> isExcess(waiter, delayNanos, isSustained), waiter -> shedWaiter(waiter, request));

@@ -25,6 +25,10 @@ final class Pod {
     @Nullable
     PodQueue queue;
 
+    /** Written by {@link PodQueue}, which it outlives, so that users keep their ranks between two backlogs. */
+    @Nullable
+    FairQueue fairQueue;
+
     /** Written by {@link PauseKeeper}; present while the pod refuses requests. */
     @Nullable
     PodPauses pauses;

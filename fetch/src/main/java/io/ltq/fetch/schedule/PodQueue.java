@@ -38,6 +38,10 @@ final class PodQueue {
     /** Created on first use, because most queues hold only background requests. */
     private @Nullable FairQueue foreground;
 
+    PodQueue(Pod pod) {
+        foreground = pod.fairQueue;
+    }
+
     /** Adds a request that yields to all others until {@code promotionNanos}. */
     void addBackgroundRequest(PodRequest request, long promotionNanos) {
         request.background = true;
@@ -49,6 +53,7 @@ final class PodQueue {
         request.background = false;
         if (foreground == null) {
             foreground = new FairQueue();
+            request.pod.fairQueue = foreground;
         }
         foreground.addRequest(request, nowNanos);
     }

@@ -1,7 +1,6 @@
 package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
@@ -64,7 +63,7 @@ final class RequestDispatcher {
         }
         pacer.recordDelay(pod, waiter);
         boolean isNewQueue = pod.queue == null;
-        PodQueue queue = requireNonNullElseGet(pod.queue, PodQueue::new);
+        PodQueue queue = pod.queue == null ? new PodQueue(pod) : pod.queue;
         pod.queue = queue;
         waiter.setFaultDelayed(queue.faultDelayed, clock.getMonotonicNanos());
         if (isBackground) {

@@ -58,6 +58,31 @@ class SaturatedPodTest {
         assertThat(lists).allMatch(Demand::isRead);
     }
 
+    /** Each reader abandons its 20 seeds after 3 s and requests them again. */
+    @ParameterizedTest
+    @CsvSource({"3,NORMAL,12", "3,BACKGROUND,7", "4,NORMAL,12", "4,BACKGROUND,7"})
+    void servesShortVisitBesideUsersWhoRepeatLongReads(int readerCount, FetchPriority priority, int documentCount) {
+        List<Demand> visit = List.of();
+        pods.maxAgeSeconds = 0;
+        for (int round = 0; round < 7; round++) {
+            pods.priority = FetchPriority.NEAR_SEED;
+            pods.queryAgeSeconds = 7;
+            List<Demand> reads = new ArrayList<>();
+            for (int user = 0; user < readerCount; user++) {
+                reads.addAll(pods.requestDocuments("user" + user, "/pod/" + user + "-", 20));
+            }
+            if (round == 4) {
+                pods.priority = priority;
+                pods.queryAgeSeconds = 1;
+                visit = pods.requestDocuments("visitor", "/pod/", documentCount);
+            }
+            pods.runFor(3000);
+            reads.forEach(read -> read.requester.closeSession());
+        }
+
+        assertThat(visit).hasSize(documentCount).allMatch(Demand::isRead);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {8, 33, 200})
     void skipsReadersWithinASecondAndLeavesNoPermitUnused(int gapMs) {
