@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RepresentationTest extends LoopbackFixture {
@@ -34,6 +35,28 @@ class RepresentationTest extends LoopbackFixture {
                             .toList());
         }
         assertThat(server.calls).extracting(TestServer.Call::path).containsExactly("/a/doc", "/a/doc", "/a/doc");
+    }
+
+    /** Node Solid Server converts a stored type to Turtle only if the request does not accept that type. */
+    @ParameterizedTest
+    @CsvSource({
+        "text/html,text/turtle",
+        "application/xhtml+xml,text/turtle",
+        "text/n3,text/turtle",
+        "application/n3,text/turtle",
+        "application/ld+json,application/ld+json"
+    })
+    void makesServerConvertRdfaAndNotation3(String storedType, String expectedType) {
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            boolean isExcluded =
+                    List.of(call.headers().get("accept").split(",")).contains(storedType + ";q=0");
+            call.sendTurtle("content-type", isExcluded ? "text/turtle" : storedType);
+        });
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc"))
+                .isInstanceOfSatisfying(
+                        FetchResult.Fetched.class,
+                        document -> assertThat(document.contentType()).isEqualTo(expectedType));
     }
 
     @Test

@@ -44,7 +44,12 @@ public record CacheDirectives(
                     head.getField(Field.CACHE_CONTROL),
                     head.getField(Field.VARY),
                     head.getField(Field.WAC_ALLOW),
-                    Math.max(0, head.getNumber(Field.AGE)));
+                    parseAge(head.getField(Field.AGE)));
+        }
+
+        /** Of several values, as a chain of caches may send, the first counts (RFC 9111, section 5.1). */
+        private static int parseAge(@Nullable String value) {
+            return value == null ? 0 : Math.max(0, ResponseHead.parseNumber(value.split(",", 2)[0].strip()));
         }
 
         /** Returns these stored fields as updated by those of a 304 response (RFC 9111, section 3.2). */
