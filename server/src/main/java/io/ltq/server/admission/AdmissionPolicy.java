@@ -36,6 +36,7 @@ final class AdmissionPolicy {
     private static final double SINGLE_NODE_BURST = 1.5;
 
     private static final double MIN_BURST = 0.4;
+    private static final double SATURATED_UTILIZATION = 0.9;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
     private static final double MAX_BACKGROUND_MEMORY_UTILIZATION = 0.5;
 
@@ -241,9 +242,11 @@ final class AdmissionPolicy {
         computationSeconds = Math.max(
                 0,
                 Math.min(computationSeconds, 2 * MAX_COMPUTATION_SECONDS_PER_LOOP) - MAX_COMPUTATION_SHARE * seconds);
+        boolean isSaturated =
+                sample.utilization() >= SATURATED_UTILIZATION || sample.delaySeconds() >= getTargetDelaySeconds();
         for (Ticket ticket : inFlight.getTickets()) {
             ticket.ageSeconds += seconds;
-            ticket.undelayedSeconds += sample.delaySeconds() < getTargetDelaySeconds() ? seconds : 0;
+            ticket.unsaturatedSeconds += isSaturated ? 0 : seconds;
         }
         List<LoadReport> reports =
                 Stream.concat(Stream.of(createReport()), peerReports.stream()).toList();

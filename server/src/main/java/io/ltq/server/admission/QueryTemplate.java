@@ -90,11 +90,11 @@ final class QueryTemplate {
         runningQueryCount++;
     }
 
-    void recordRunningQuery(QueryUsage usage, double undelayedSeconds) {
+    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
         if (costsByUser.isEmpty()) {
             boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
             boolean isComputing = usage.computationSeconds() > 0;
-            hasSafeEstimate |= hasFannedOut || isComputing || undelayedSeconds >= OBSERVATION_SECONDS;
+            hasSafeEstimate |= hasFannedOut || isComputing || unsaturatedSeconds >= OBSERVATION_SECONDS;
             typicalCost = new Cost(
                     (hasFannedOut ? LARGE_COST : typicalCost).work(),
                     (isComputing ? LARGE_COST : typicalCost).computationSeconds());

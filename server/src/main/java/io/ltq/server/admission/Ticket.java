@@ -12,8 +12,8 @@ final class Ticket {
     QueryUsage usage = QueryUsage.NONE;
     double ageSeconds;
 
-    /** The part of {@link #ageSeconds} in which the node had no standing queue. */
-    double undelayedSeconds;
+    /** The part of {@link #ageSeconds} in which the node had spare CPU and no standing queue. */
+    double unsaturatedSeconds;
 
     /** The work that the query is expected to cause in all. */
     private volatile double expectedWork;
@@ -27,7 +27,7 @@ final class Ticket {
 
     void recordUsage(QueryUsage newUsage) {
         usage = newUsage;
-        template.recordRunningQuery(usage, undelayedSeconds);
+        template.recordRunningQuery(usage, unsaturatedSeconds);
         expectedWork = Math.max(predictWork(), usage.getKnownWork());
     }
 

@@ -142,13 +142,14 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("later")).isNull();
     }
 
-    @Test
-    void doesNotTakeAStarvedQueryForASmallOne() {
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0.3, 0.05"})
+    void doesNotTakeAStarvedQueryForASmallOne(double utilization, double delaySeconds) {
         Ticket ticket = tryAdmitQuery("first");
         IntStream.range(0, 3).forEach(index -> tryAdmitQuery("user-" + index));
 
         for (int step = 0; step < 50; step++) {
-            recordSample(0.3, 0.05, 0);
+            recordSample(utilization, delaySeconds, 0);
             policy.recordUsage(ticket, new QueryUsage(1, 3, 0, 0));
         }
 
