@@ -79,6 +79,25 @@ class ConnectionLimitTest {
 
         await().until(() -> countOpenSockets() < MAX_CONNECTION_COUNT);
         assertThat(isOpen(sockets.get(0))).isFalse();
+        // The event loops register a burst in any order, so only a connection after it is certainly the newest.
+        List<Socket> olderSockets =
+                sockets.stream().filter(ConnectionLimitTest::isOpen).toList();
+        Socket newest = sendText(getPort(node), sentText);
+        await().until(() -> !olderSockets.stream().allMatch(ConnectionLimitTest::isOpen));
+        assertThat(isOpen(newest)).isTrue();
+        assertServesQueries(node, stream);
+    }
+
+    @Test
+    void keepsARunningStreamThroughABurstOfWholeRequests() throws IOException {
+        TestNode node = cluster.startNode();
+        OpenStream stream = node.client().startHeldQuery(null);
+
+        for (int index = 0; index < 10 * MAX_CONNECTION_COUNT; index++) {
+            sendText(getPort(node), "GET /missing HTTP/1.1\r\nHost: a\r\n\r\n");
+        }
+
+        await().until(() -> countOpenSockets() < MAX_CONNECTION_COUNT);
         assertServesQueries(node, stream);
     }
 

@@ -133,7 +133,7 @@ class IdempotencyTest {
         await().until(() -> nodes.stream()
                 .allMatch(node -> node.client().runQuery(selectValues("1")).status() == 429));
 
-        client.runQuery(selectValues("1"), HEADER, key + "new").assertProblem(ErrorCode.BUSY, "retry");
+        client.runQuery(selectValues("1"), HEADER, key + "new").assertProblem(ErrorCode.BUSY, "fill its memory");
         nodes.forEach(node -> assertThat(getLocation(runQuery(node.client()))).isEqualTo(location));
 
         cluster.membersWithoutMemory.clear();

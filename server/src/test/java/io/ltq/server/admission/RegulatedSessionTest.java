@@ -27,9 +27,9 @@ class RegulatedSessionTest {
         overloadClock.recordInterval(10, 0.08);
         FetchSession session = openSession();
 
-        overloadClock.recordInterval(100, 0.08);
+        overloadClock.recordInterval(1_000, 0.08);
 
-        assertThat(getDelay(session, QueryDelay.Cause.OVERLOAD)).hasSeconds(50);
+        assertThat(getDelay(session, QueryDelay.Cause.OVERLOAD)).hasSeconds(500);
     }
 
     @Test

@@ -88,6 +88,8 @@ class LimitTest {
         String sparql =
                 "PREFIX p: <urn:" + "a".repeat(120_000) + "> ASK { VALUES ?v { " + "p:a ".repeat(30_000) + "} }";
 
+        assertThat(runQuery(sparql, getOrigin()).failure().code()).isEqualTo(ErrorCode.REQUEST_TOO_LARGE);
+
         // Admission precedes compilation, so some of the burst may first get busy.
         LtqClient client = LtqClient.newBuilder(
                         List.of(cluster.getNodes().get(0).getUrl()))
