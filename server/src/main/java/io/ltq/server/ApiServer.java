@@ -88,11 +88,17 @@ final class ApiServer implements AutoCloseable {
         return vertx;
     }
 
-    /** Blocks until both ports are bound. */
-    void listen(Consumer<Router> routes) throws IOException {
-        Supplier<Deployable> servers = () -> context -> Future.all(
-                startServer(createPublicOptions(), createPublicRouter(), routes),
-                startServer(createForwardOptions(), createForwardRouter(), routes));
+    /** Blocks until the forward port is bound. */
+    void listenToNodes(Consumer<Router> routes) throws IOException {
+        deployServers(() -> context -> startServer(createForwardOptions(), createForwardRouter(), routes));
+    }
+
+    /** Blocks until the public port is bound. */
+    void listenToClients(Consumer<Router> routes) throws IOException {
+        deployServers(() -> context -> startServer(createPublicOptions(), createPublicRouter(), routes));
+    }
+
+    private void deployServers(Supplier<Deployable> servers) throws IOException {
         try {
             vertx.deployVerticle(servers, new DeploymentOptions().setInstances(EVENT_LOOP_COUNT))
                     .toCompletionStage()

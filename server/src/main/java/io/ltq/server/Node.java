@@ -34,6 +34,7 @@ import io.ltq.server.warmup.WarmUp;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
+import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.apache.curator.framework.CuratorFramework;
@@ -78,6 +80,12 @@ final class Node implements AutoCloseable {
 
     /** Peers ask for the load before the rest of the node exists. */
     private volatile Supplier<byte[]> loadSource = LoadReport::encodeNotReady;
+
+    private volatile boolean isServing;
+
+    private interface ApiOpening {
+        void openToClients() throws IOException;
+    }
 
     private Node(NodeConfig config, ResourceStack resources) throws IOException {
         this.config = config;
@@ -156,11 +164,12 @@ final class Node implements AutoCloseable {
                 metrics.getRegistry()));
         bindMetrics(metrics, fetcher, localQueries);
 
+        ApiOpening api = startApi(metrics.getRegistry(), fetcher);
         awaitStartup(CompletableFuture.allOf(joined, initialized));
         if (!options.warmUpDuration.isZero() && logStore.isReady()) {
             WarmUp.writeLog(logStore);
         }
-        startApi(metrics.getRegistry(), fetcher);
+        api.openToClients();
         loadSource = () -> readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
         LOG.info(
                 "Serving the API: node_id={} url={}",
@@ -219,7 +228,8 @@ final class Node implements AutoCloseable {
         metrics.bindLog(logStore);
     }
 
-    private void startApi(PrometheusMeterRegistry registry, ClusterFetcher fetcher) throws IOException {
+    /** Returns the step that opens the API to clients. Nodes may call at once, since a joining member is a registrar. */
+    private ApiOpening startApi(PrometheusMeterRegistry registry, ClusterFetcher fetcher) throws IOException {
         ApiServer server =
                 resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         Forwarder forwarder =
@@ -240,12 +250,18 @@ final class Node implements AutoCloseable {
                         proofs::spendProof),
                 workers,
                 TimeSource.SYSTEM);
-        server.listen(queryService
+        Consumer<Router> routes = queryService
                 .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(
                         new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
-                .andThen(new StaticResources()::addRoutes));
+                .andThen(new StaticResources()::addRoutes);
+        server.listenToNodes(routes);
+        return () -> {
+            authenticator.preloadKeys();
+            server.listenToClients(routes);
+            isServing = true;
+        };
     }
 
     private EventLoopGroup createEventLoops(int loopCount, String threadName) {
@@ -266,7 +282,7 @@ final class Node implements AutoCloseable {
     private NodeLoad getLoad() {
         LoadReport report = admission.getLoadReport();
         return new NodeLoad(
-                readiness.isReady(),
+                isServing && readiness.isReady(),
                 engine.getStatistics().getRunningQueryCount(),
                 report.utilization(),
                 report.foreground().pressure(),

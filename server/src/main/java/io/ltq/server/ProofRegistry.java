@@ -26,8 +26,9 @@ final class ProofRegistry {
     }
 
     /** The future fails with {@code invalid_token} if the proof was used before, or with {@code unavailable}. */
-    CompletableFuture<Void> spendProof(String proofHash) {
-        return keys.recordFirstUse(UUID.nameUUIDFromBytes(proofHash.getBytes(UTF_8)), RECORD_LIFETIME)
+    CompletableFuture<Void> spendProof(ProofVerifier.Proof proof) {
+        return keys.recordFirstUse(
+                        UUID.nameUUIDFromBytes(proof.hash().getBytes(UTF_8)), proof.maxAge(), RECORD_LIFETIME)
                 .thenAccept(isFirstUse -> {
                     if (!isFirstUse) {
                         throw new LtqException(ErrorCode.INVALID_TOKEN, "the DPoP proof has been used before");

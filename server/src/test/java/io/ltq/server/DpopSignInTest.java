@@ -17,6 +17,7 @@ import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
+import io.ltq.cluster.Member;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
@@ -112,6 +113,7 @@ class DpopSignInTest {
         List<TestNode> nodes = Stream.concat(
                         Stream.of(node), Stream.generate(cluster::startNode).limit(3))
                 .toList();
+        await().until(() -> nodes.stream().allMatch(cluster::hasCaughtUp));
         cluster.addUnreachableMember();
 
         for (TestNode first : nodes) {
@@ -128,11 +130,25 @@ class DpopSignInTest {
         String proof = createProof();
         assertThat(submitQuery(node, token, proof).status()).isEqualTo(201);
         List<TestNode> successors = List.of(cluster.startNode(), cluster.startNode());
-        await().until(() -> cluster.hasBinding(successors.get(0)) && cluster.hasBinding(successors.get(1)));
+        await().until(() -> cluster.hasCaughtUp(successors.get(0)) && cluster.hasCaughtUp(successors.get(1)));
 
         cluster.members.remove(node.member());
 
         submitQuery(successors.get(0), token, proof).assertProblem(ErrorCode.INVALID_TOKEN, "used before");
+    }
+
+    @Test
+    void rejectsReusedProofsWhileSeveralNodesJoinTogether() {
+        List<Member> joiningMembers =
+                Stream.generate(() -> cluster.startNode().member()).limit(3).toList();
+        cluster.members.removeAll(joiningMembers);
+        List<String> proofs = Stream.generate(this::createProof).limit(20).toList();
+        proofs.forEach(
+                proof -> assertThat(submitQuery(node, token, proof).status()).isEqualTo(201));
+
+        cluster.members.addAll(joiningMembers);
+
+        proofs.parallelStream().forEach(proof -> assertRejected(proof, "used before"));
     }
 
     @Test

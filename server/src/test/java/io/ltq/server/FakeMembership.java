@@ -6,12 +6,12 @@ import io.ltq.fetch.FetchPolicy;
 import java.util.List;
 
 /** A member list that the test changes. */
-final class FakeMembership implements Membership {
-    volatile boolean leaseHeld = true;
+public final class FakeMembership implements Membership {
+    public volatile boolean leaseHeld = true;
     private final Member self;
     private final List<Member> members;
 
-    FakeMembership(Member self, List<Member> members) {
+    public FakeMembership(Member self, List<Member> members) {
         this.self = self;
         this.members = members;
     }

@@ -86,10 +86,28 @@ class IdempotencyTest {
             cluster.members.remove(node.member());
             successor = cluster.startNode();
             TestNode started = successor;
-            await().until(() -> cluster.hasBinding(started));
+            await().until(() -> cluster.hasCaughtUp(started));
         }
 
         assertThat(getLocation(runQuery(successor.client()))).isEqualTo(location);
+    }
+
+    @Test
+    void keepsKeysWhileSeveralNodesJoinTogether() {
+        List<TestNode> joiningNodes = startNodes(3);
+        List<Member> joiningMembers =
+                joiningNodes.stream().map(TestNode::member).toList();
+        cluster.members.removeAll(joiningMembers);
+        List<String> keys =
+                IntStream.range(0, 20).mapToObj(index -> key + index).toList();
+        keys.forEach(usedKey -> getLocation(client.runQuery(selectValues("3"), HEADER, usedKey)));
+
+        cluster.members.addAll(joiningMembers);
+
+        keys.parallelStream()
+                .forEach(usedKey -> client.runQuery(selectValues("2"), HEADER, usedKey)
+                        .assertProblem(ErrorCode.IDEMPOTENCY_KEY_REUSED, "another body"));
+        assertThat(cluster.pods.contexts).hasSize(keys.size());
     }
 
     @Test
@@ -155,6 +173,7 @@ class IdempotencyTest {
     @Test
     void needsMajorityOfRegistrarsAndReplacesBindingOfQueryThatNeverStarted() {
         List<Member> members = List.copyOf(cluster.members);
+        await().until(() -> nodes.stream().allMatch(cluster::hasCaughtUp));
         cluster.members.set(1, createUnreachableMember(members.get(1)));
         assertThat(client.runQuery(selectValues("3"), HEADER, key + "other").status())
                 .isEqualTo(201);

@@ -22,6 +22,7 @@ import io.ltq.server.http.Forwarder;
 import io.ltq.server.idempotency.KeyRegistry;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
 final class TestCluster implements AutoCloseable {
@@ -113,7 +114,9 @@ final class TestCluster implements AutoCloseable {
                             proofs::spendProof),
                     Runnable::run,
                     authClock);
-            server.listen(service.createRoutes(server.getVertx(), authenticator, forwarder, keys));
+            Consumer<Router> routes = service.createRoutes(server.getVertx(), authenticator, forwarder, keys);
+            server.listenToNodes(routes);
+            server.listenToClients(routes);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -132,11 +135,9 @@ final class TestCluster implements AutoCloseable {
         logs.get(queryId).underestimateAge(error);
     }
 
-    /** Returns whether {@code node} has stored any idempotency key. */
-    boolean hasBinding(TestNode node) throws IOException {
-        try (Stream<Path> files = Files.list(keyDirectories.get(node.member()))) {
-            return files.findAny().isPresent();
-        }
+    /** Returns whether {@code node} has imported the idempotency keys of the other members. */
+    boolean hasCaughtUp(TestNode node) {
+        return Files.exists(keyDirectories.get(node.member()).resolve("members.json"));
     }
 
     int getClaimCount(String queryId) {

@@ -21,12 +21,12 @@ public final class Authenticator {
      * What sign-in needs from the cluster.
      *
      * @param issuers returns those of the current policy
-     * @param proofSpender records the use of the DPoP proof with a hash, and fails if it was used before
+     * @param proofSpender records the use of a DPoP proof, and fails if it was used before
      */
     public record ClusterServices(
             Supplier<List<String>> issuers,
             WebLookups lookups,
-            Function<String, CompletableFuture<Void>> proofSpender) {}
+            Function<ProofVerifier.Proof, CompletableFuture<Void>> proofSpender) {}
 
     private final AuthConfig config;
     private final ClusterServices cluster;
@@ -44,11 +44,15 @@ public final class Authenticator {
         tokens = new TokenVerifier(config, cluster.lookups(), workers, time);
         proofs = new ProofVerifier(config.baseUrls(), time);
         trustedIssuers = new TrustedIssuers(cluster.issuers().get());
-        tokens.preloadKeys(trustedIssuers);
         for (String operator : config.operators()) {
             String[] issuerAndSubject = operator.split(" ", 2);
             operators.add(TrustedIssuers.formatUser(issuerAndSubject[0], issuerAndSubject[1]));
         }
+    }
+
+    /** Starts to load the keys of the issuers that the policy lists, so that the first request need not wait. */
+    public void preloadKeys() {
+        tokens.preloadKeys(getTrustedIssuers());
     }
 
     /**

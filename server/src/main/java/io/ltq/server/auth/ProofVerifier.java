@@ -34,6 +34,9 @@ public final class ProofVerifier {
     private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");
     private static final int MIN_RSA_BITS = 2048;
 
+    /** A verified proof, which {@code hash} identifies and which was signed at most {@code maxAge} ago. */
+    public record Proof(String hash, Duration maxAge) {}
+
     private final List<String> baseUrls;
     private final TimeSource time;
 
@@ -43,8 +46,8 @@ public final class ProofVerifier {
         this.time = time;
     }
 
-    /** Returns a hash that identifies the proof of {@code request}, or throws {@code invalid_token}. */
-    String verifyProof(AuthRequest request, String token, String keyThumbprint) {
+    /** Returns the proof of {@code request}, or throws {@code invalid_token}. */
+    Proof verifyProof(AuthRequest request, String token, String keyThumbprint) {
         if (request.proofs().size() != 1) {
             throw createRejection(
                     "must be in one DPoP header, got " + request.proofs().size());
@@ -61,9 +64,13 @@ public final class ProofVerifier {
             checkTime(claims);
             checkTokenHash(claims, token);
             checkKey(proof, keyThumbprint);
-            return Hashing.sha256()
+            String hash = Hashing.sha256()
                     .hashString(keyThumbprint + " " + claims.getJWTID(), UTF_8)
                     .toString();
+            return new Proof(
+                    hash,
+                    Duration.ofMillis(
+                            time.getEpochMillis() - claims.getIssueTime().getTime()));
         });
     }
 

@@ -68,16 +68,13 @@ final class BindingJournal implements Closeable {
         }
     }
 
-    void appendBindings(List<KeyBinding> bindings) {
+    void appendBinding(KeyBinding binding) {
         try {
             FileChannel output = channel == null ? openSegment() : channel;
-            for (KeyBinding binding : bindings) {
-                segments.get(segments.size() - 1).addBinding(binding, time.getNanos());
-                // A line break comes first, so that a torn write spoils no later line.
-                output.write(
-                        new ByteBuffer[] {ByteBuffer.wrap(new byte[] {'\n'}), ByteBuffer.wrap(Json.encodeValue(binding))
-                        });
-            }
+            segments.get(segments.size() - 1).addBinding(binding, time.getNanos());
+            // A line break comes first, so that a torn write spoils no later line.
+            output.write(
+                    new ByteBuffer[] {ByteBuffer.wrap(new byte[] {'\n'}), ByteBuffer.wrap(Json.encodeValue(binding))});
         } catch (IOException e) {
             LOG.debug("Cannot append to the journal of idempotency keys", e);
         }

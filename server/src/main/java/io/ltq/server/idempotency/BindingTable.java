@@ -1,85 +1,102 @@
 package io.ltq.server.idempotency;
 
 import io.ltq.engine.spi.TimeSource;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * The bindings that one registrar holds. Thread-safe.
  *
- * <p>Invariant: the first binding of a key stays until it expires, is named as replaced, or is the oldest in a full table.
+ * <p>A key has several if registrars disagreed, because only the queries' logs tell which of them is valid. Invariant: a
+ * binding stays until it expires, is removed by name, or its key is the oldest in a full table.
  */
 final class BindingTable {
+    /** A part of the table, which continues after {@code endPosition} unless it {@code isLast}. */
+    record Page(List<KeyBinding> bindings, long endPosition, boolean isLast) {}
+
     private record Entry(KeyBinding binding, long expiresAtNanos) {
         /** Returns the binding with the lifetime that remains. */
         KeyBinding toBinding(long nowNanos) {
-            return new KeyBinding(
-                    binding.key(),
-                    binding.queryId(),
-                    binding.createdAtMillis(),
-                    TimeUnit.NANOSECONDS.toMillis(expiresAtNanos - nowNanos));
+            return binding.withLifetime(TimeUnit.NANOSECONDS.toMillis(expiresAtNanos - nowNanos));
         }
+    }
 
-        boolean isExpired(long nowNanos) {
-            return nowNanos - expiresAtNanos >= 0;
+    /** The entries of {@code key}. {@code position} ascends in the table's order. */
+    private record Row(UUID key, long position, List<Entry> entries) {
+        List<KeyBinding> listBindings(long nowNanos) {
+            return entries.stream()
+                    .map(entry -> entry.toBinding(nowNanos))
+                    .filter(binding -> binding.lifetimeMillis() > 0)
+                    .toList();
         }
     }
 
     private final int maxSize;
     private final TimeSource time;
-    private final Map<UUID, Entry> entries = new LinkedHashMap<>();
+    private final Map<UUID, Row> rows = new LinkedHashMap<>();
+    private long lastPosition;
 
     BindingTable(int maxSize, TimeSource time) {
         this.maxSize = maxSize;
         this.time = time;
     }
 
-    /** Returns the key's binding if its query is not among {@code replacedIds}, else stores and returns {@code proposed}. */
-    synchronized KeyBinding proposeBinding(KeyBinding proposed, Set<String> replacedIds) {
+    synchronized List<KeyBinding> listBindings(UUID key) {
+        Row row = rows.get(key);
+        return row == null ? List.of() : row.listBindings(time.getNanos());
+    }
+
+    /** Adds {@code binding}, or removes it if it has no lifetime, and returns whether the table has changed. */
+    synchronized boolean applyBinding(KeyBinding binding) {
         long nowNanos = time.getNanos();
-        Entry current = entries.get(proposed.key());
-        if (current != null
-                && !current.isExpired(nowNanos)
-                && !replacedIds.contains(current.binding().queryId())) {
-            return current.toBinding(nowNanos);
+        Row row = rows.get(binding.key());
+        List<Entry> entries = new ArrayList<>(row == null ? List.of() : row.entries());
+        entries.removeIf(entry -> entry.toBinding(nowNanos).lifetimeMillis() <= 0);
+        boolean wasPresent = entries.removeIf(entry -> entry.binding().queryId().equals(binding.queryId()));
+        boolean isAddition = binding.lifetimeMillis() > 0;
+        if (wasPresent == isAddition) {
+            return false;
         }
-        if (proposed.lifetimeMillis() > 0) {
-            putBinding(proposed);
+        if (isAddition) {
+            entries.add(new Entry(binding, nowNanos + TimeUnit.MILLISECONDS.toNanos(binding.lifetimeMillis())));
         }
-        return proposed;
-    }
-
-    synchronized void putBinding(KeyBinding binding) {
-        entries.remove(binding.key());
-        entries.put(
-                binding.key(),
-                new Entry(binding, time.getNanos() + TimeUnit.MILLISECONDS.toNanos(binding.lifetimeMillis())));
+        rows.remove(binding.key());
+        rows.put(binding.key(), new Row(binding.key(), ++lastPosition, List.copyOf(entries)));
         evictBindings();
+        return true;
     }
 
-    /** Evicts the oldest bindings while they are expired or exceed the size. */
+    /** Evicts the oldest keys while they are expired or exceed the size. */
     synchronized void evictBindings() {
         long nowNanos = time.getNanos();
-        Iterator<Entry> iterator = entries.values().iterator();
-        while (iterator.hasNext() && (iterator.next().isExpired(nowNanos) || entries.size() > maxSize)) {
+        Iterator<Row> iterator = rows.values().iterator();
+        while (iterator.hasNext() && (iterator.next().listBindings(nowNanos).isEmpty() || rows.size() > maxSize)) {
             iterator.remove();
         }
     }
 
-    List<KeyBinding> listBindings() {
-        List<Entry> snapshot;
+    /** Returns about {@code pageSize} bindings after {@code position}, of the keys that {@code filter} accepts. */
+    Page readPage(long position, int pageSize, Predicate<UUID> filter) {
+        List<Row> snapshot;
         synchronized (this) {
-            snapshot = List.copyOf(entries.values());
+            snapshot = new ArrayList<>(rows.values());
         }
         long nowNanos = time.getNanos();
-        return snapshot.stream()
-                .filter(entry -> !entry.isExpired(nowNanos))
-                .map(entry -> entry.toBinding(nowNanos))
-                .toList();
+        List<KeyBinding> bindings = new ArrayList<>();
+        for (Row row : snapshot) {
+            if (row.position() > position && filter.test(row.key())) {
+                bindings.addAll(row.listBindings(nowNanos));
+                if (bindings.size() >= pageSize) {
+                    return new Page(bindings, row.position(), false);
+                }
+            }
+        }
+        return new Page(bindings, position, true);
     }
 }

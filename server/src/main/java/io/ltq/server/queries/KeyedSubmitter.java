@@ -61,7 +61,7 @@ final class KeyedSubmitter {
         private final Function<QueryHandle, Future<Void>> responder;
         private final IdempotencyKey key;
 
-        /** The bound queries that have expired or never started. Each repetition of the submission adds one. */
+        /** The bound queries that have expired or never started, this call's own attempts included. */
         private final Set<String> staleIds = ConcurrentHashMap.newKeySet();
 
         KeyedCall(ApiCall call, Identity owner, QueryRequest request, Function<QueryHandle, Future<Void>> responder) {
@@ -86,6 +86,11 @@ final class KeyedSubmitter {
                         if (!boundId.equals(queryId)) {
                             throw new KeyBoundException(boundId);
                         }
+                    })
+                    .whenComplete((unused, failure) -> {
+                        if (failure != null) {
+                            staleIds.add(queryId);
+                        }
                     });
         }
 
@@ -104,11 +109,18 @@ final class KeyedSubmitter {
 
         /** Compares the requests before the resume, which would take the query over or replace its credential. */
         private Future<Void> replayQuery(String queryId) {
-            return router.routeCall(call, queryId, owner, new QueryIntent.Read(), this::resumeQuery)
-                    .<Void>mapEmpty()
-                    .recover(failure -> Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) && staleIds.add(queryId)
-                            ? submitQuery()
-                            : Future.failedFuture(failure));
+            return router.attemptCall(call, queryId, owner, new QueryIntent.Read(), this::resumeQuery)
+                    .recover(failure -> {
+                        if (Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) && staleIds.add(queryId)) {
+                            return submitQuery();
+                        }
+                        // A retry asks the registrars again: the query's node may have found it stale, and its
+                        // successor elsewhere.
+                        return Failures.hasCode(failure, ErrorCode.UNAVAILABLE)
+                                        && call.mayRetry(QueryRouter.TAKEOVER_TIMEOUT)
+                                ? call.awaitRetryInterval().compose(unused -> submitQuery())
+                                : Future.failedFuture(failure);
+                    });
         }
 
         private Future<Void> resumeQuery(QueryLocation.Local found) {

@@ -32,12 +32,20 @@ public final class QueryRouter {
             Identity owner,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
-        return call.retryWhileUnavailable(
-                TAKEOVER_TIMEOUT,
-                () -> call.adaptFuture(directory.locateQuery(queryId, owner, intent))
-                        .compose(location -> location instanceof QueryLocation.Remote remote
-                                ? forwardCall(call, remote.member())
-                                : responder.apply((QueryLocation.Local) location)));
+        return call.retryWhileUnavailable(TAKEOVER_TIMEOUT, () -> attemptCall(call, queryId, owner, intent, responder));
+    }
+
+    /** Makes one attempt of {@link #routeCall}. */
+    Future<Void> attemptCall(
+            ApiCall call,
+            String queryId,
+            Identity owner,
+            QueryIntent intent,
+            Function<QueryLocation.Local, Future<Void>> responder) {
+        return call.adaptFuture(directory.locateQuery(queryId, owner, intent))
+                .compose(location -> location instanceof QueryLocation.Remote remote
+                        ? forwardCall(call, remote.member())
+                        : responder.apply((QueryLocation.Local) location));
     }
 
     private Future<Void> forwardCall(ApiCall call, Member writer) {

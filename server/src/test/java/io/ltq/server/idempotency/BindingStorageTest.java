@@ -2,7 +2,11 @@ package io.ltq.server.idempotency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.Member;
+import io.ltq.server.FakeMembership;
 import io.ltq.server.OffsetClock;
+import io.ltq.server.idempotency.RegistrarCalls.PageRequest;
+import io.ltq.server.idempotency.RegistrarCalls.Proposal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BindingStorageTest {
     private static final Duration LIFETIME = Duration.ofMinutes(10);
+    private static final Member SELF = new Member("node", 1, "127.0.0.1", 0, 0, "");
 
     private final OffsetClock clock = new OffsetClock();
 
@@ -26,26 +31,31 @@ class BindingStorageTest {
 
     @Test
     void registrarKeepsLatestBindingsAcrossRestartAndTornWrite() throws IOException {
-        try (Registrar registrar = new Registrar(directory, clock)) {
-            registrar.applyProposal(
-                    new Registrar.Proposal(List.of(createBinding(1, "a"), createBinding(2, "b")), Set.of()));
-            registrar.applyProposal(
-                    new Registrar.Proposal(List.of(createBinding(1, "c"), createBinding(2, "d")), Set.of("b")));
+        try (Registrar registrar = openRegistrar()) {
+            proposeBinding(registrar, createBinding(1, "a"), Set.of());
+            proposeBinding(registrar, createBinding(2, "b"), Set.of());
+            proposeBinding(registrar, createBinding(1, "c"), Set.of("b"));
+            proposeBinding(registrar, createBinding(2, "d"), Set.of("b"));
         }
         Files.writeString(listFiles().get(0), "\n{\"key\":\"00\0\0", StandardOpenOption.APPEND);
 
-        try (Registrar registrar = new Registrar(directory, clock)) {
-            assertThat(registrar.listBindings()).extracting(KeyBinding::queryId).containsExactly("a", "d");
+        try (Registrar registrar = openRegistrar()) {
+            assertThat(registrar
+                            .readPage(new PageRequest(SELF.nodeId(), List.of(SELF), Set.of(), 0))
+                            .join()
+                            .bindings())
+                    .extracting(KeyBinding::queryId)
+                    .containsExactly("a", "d");
         }
     }
 
     @Test
     void journalDeletesSegmentWithItsLastBinding() throws IOException {
         try (BindingJournal journal = new BindingJournal(directory, clock, binding -> {})) {
-            journal.appendBindings(List.of(createBinding(1, "a")));
+            journal.appendBinding(createBinding(1, "a"));
             clock.advanceTime(LIFETIME.dividedBy(2));
             journal.maintainSegments();
-            journal.appendBindings(List.of(createBinding(2, "b")));
+            journal.appendBinding(createBinding(2, "b"));
             clock.advanceTime(LIFETIME.dividedBy(2));
             journal.maintainSegments();
             List<KeyBinding> stored = new ArrayList<>();
@@ -61,34 +71,55 @@ class BindingStorageTest {
     @Test
     void tableEvictsOldestAndExpiredBindings() {
         BindingTable table = new BindingTable(2, clock);
-        Stream.of(1, 2, 3).forEach(key -> table.putBinding(createBinding(key, "q" + key)));
-        assertThat(table.listBindings()).extracting(KeyBinding::queryId).containsExactly("q2", "q3");
+        Stream.of(1, 2, 3).forEach(key -> table.applyBinding(createBinding(key, "q" + key)));
+        assertThat(table.readPage(0, 10, key -> true).bindings())
+                .extracting(KeyBinding::queryId)
+                .containsExactly("q2", "q3");
 
         clock.advanceTime(LIFETIME);
-        assertThat(table.proposeBinding(createBinding(3, "new"), Set.of()).queryId())
-                .isEqualTo("new");
-        assertThat(table.listBindings()).hasSize(1);
+        table.applyBinding(createBinding(3, "new"));
+        assertThat(table.readPage(0, 10, key -> true).bindings())
+                .extracting(KeyBinding::queryId)
+                .containsExactly("new");
     }
 
     @Test
     void ballotPrefersOnlyRemainingCopyToRetry() {
-        Ballot ballot = new Ballot(3);
-        ballot.addReply(new KeyBinding(new UUID(0, 1), "retry", 2, 1));
-        ballot.addReply(new KeyBinding(new UUID(0, 1), "first", 1, 1));
+        Ballot ballot = new Ballot("retry", 3);
+        ballot.addVote(new KeyBinding(new UUID(0, 1), "retry", 2, 1));
+        ballot.addVote(new KeyBinding(new UUID(0, 1), "first", 1, 1));
         assertThat(ballot.getWinner()).isNotDone();
 
-        ballot.addReply(null);
+        ballot.addVote(null);
 
         assertThat(ballot.getWinner().join().queryId()).isEqualTo("first");
     }
 
     @Test
     void ballotDoesNotWaitForThirdRegistrar() {
-        Ballot ballot = new Ballot(3);
-        ballot.addReply(createBinding(1, "a"));
-        ballot.addReply(createBinding(1, "a"));
+        Ballot ballot = new Ballot("a", 3);
+        ballot.addVote(createBinding(1, "a"));
+        ballot.addVote(createBinding(1, "a"));
 
         assertThat(ballot.getWinner()).isCompletedWithValue(createBinding(1, "a"));
+    }
+
+    @Test
+    void ballotRefusesOldestProposalIfMissingVoteMayCompleteMajorityOfRival() {
+        Ballot ballot = new Ballot("first", 3);
+        ballot.addVote(new KeyBinding(new UUID(0, 1), "first", 1, 1));
+        ballot.addVote(new KeyBinding(new UUID(0, 1), "rival", 2, 1));
+        ballot.addVote(null);
+
+        assertThat(ballot.getWinner().join().queryId()).isEqualTo("rival");
+    }
+
+    private Registrar openRegistrar() throws IOException {
+        return new Registrar(directory, new FakeMembership(SELF, List.of(SELF)), Runnable::run, clock);
+    }
+
+    private static void proposeBinding(Registrar registrar, KeyBinding binding, Set<String> staleIds) {
+        registrar.requestVote(new Proposal(binding, staleIds, List.of(SELF.nodeId()), 0));
     }
 
     private static KeyBinding createBinding(int key, String queryId) {

@@ -1,0 +1,153 @@
+package io.ltq.server.idempotency;
+
+import com.google.common.collect.Sets;
+import io.ltq.cluster.Member;
+import io.ltq.engine.spi.TimeSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of which one registrar has every binding, and which it may therefore call new. Guarded by its {@link Registrar}.
+ *
+ * <p>The registrar has <i>caught up</i> when it has imported from every other member, each of which had the same member
+ * list by then. From there on it covers a key for as long as it is the key's registrar without interruption. A start or
+ * a removal from the cluster leaves it with no key.
+ *
+ * <p>Imports find nothing of a key whose registrars are all absent, as while a whole cluster starts. Their member list
+ * is then kept as a <i>gap</i>, and such a key is covered only if its first use cannot have preceded the gap.
+ */
+final class Coverage {
+    /** Bounds the wait for a member that does not answer although it is not removed. */
+    private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** No proposal has a greater age. */
+    private static final Duration GAP_LIFETIME = Duration.ofMinutes(5);
+
+    /** The import from {@code source}, which has already supplied this node's keys among {@code importedIds}. */
+    record Import(Member source, List<Member> members, Set<String> importedIds, long departureCount) {}
+
+    private record Gap(Set<String> nodeIds, long startedAtNanos) {}
+
+    private final Member self;
+    private final TimeSource time;
+
+    /** For each member, the ids of all nodes that have been members since the last import from it. */
+    private final Map<Member, Set<String>> idsSinceImport = new HashMap<>();
+
+    private final List<Gap> gaps = new ArrayList<>();
+    private List<Member> members = List.of();
+    private Set<String> memberIds = Set.of();
+    private long departureCount;
+
+    /** The ids of all nodes that have been members since the last catch-up; empty if no key is covered. */
+    private final Set<String> idsSinceCatchUp = new HashSet<>();
+
+    /** The member lists that the next catch-up examines for gaps. */
+    private List<Set<String>> formerIdLists;
+
+    /** When the catch-up in progress started; null if there is none. */
+    private @Nullable Long catchUpStartNanos;
+
+    /** {@code storedIdLists} is the last result of {@link #completeCatchUp} in an earlier process. */
+    Coverage(Member self, List<Set<String>> storedIdLists, TimeSource time) {
+        this.self = self;
+        this.time = time;
+        formerIdLists = storedIdLists;
+    }
+
+    void updateMembers(List<Member> newMembers) {
+        if (newMembers.equals(members)) {
+            return;
+        }
+        if (!newMembers.containsAll(members)) {
+            departureCount++;
+        }
+        members = newMembers;
+        memberIds = members.stream().map(Member::nodeId).collect(Collectors.toUnmodifiableSet());
+        if (!members.contains(self)) {
+            idsSinceImport.clear();
+            idsSinceCatchUp.clear();
+            catchUpStartNanos = null;
+            return;
+        }
+        idsSinceImport.keySet().retainAll(members);
+        idsSinceImport.values().forEach(ids -> ids.addAll(memberIds));
+        if (!idsSinceCatchUp.isEmpty()) {
+            idsSinceCatchUp.addAll(memberIds);
+        }
+        if (catchUpStartNanos == null) {
+            catchUpStartNanos = time.getNanos();
+        }
+    }
+
+    List<Member> getMembers() {
+        return members;
+    }
+
+    Set<String> getMemberIds() {
+        return memberIds;
+    }
+
+    /** Returns whether this node has every binding of {@code key} that was made within the last {@code maxAge}. */
+    boolean coversKey(UUID key, Duration maxAge) {
+        return Rendezvous.isRegistrar(self.nodeId(), key, idsSinceCatchUp)
+                && gaps.stream()
+                        .filter(gap -> time.getNanos() - gap.startedAtNanos() < maxAge.toNanos())
+                        .noneMatch(gap ->
+                                Collections.disjoint(Rendezvous.selectRegistrars(key, gap.nodeIds()), getSourceIds()));
+    }
+
+    List<Import> listPendingImports() {
+        return members.stream()
+                .filter(member ->
+                        !member.equals(self) && !memberIds.equals(idsSinceImport.get(member)) && members.contains(self))
+                .map(member -> new Import(
+                        member, members, Set.copyOf(idsSinceImport.getOrDefault(member, Set.of())), departureCount))
+                .toList();
+    }
+
+    /** A departure since the start of {@code completed} has given this node keys for which it did not ask. */
+    void recordImport(Import completed) {
+        if (completed.departureCount() == departureCount) {
+            idsSinceImport.put(completed.source(), new HashSet<>(memberIds));
+        }
+    }
+
+    /** Ends the catch-up in progress if it is due, and returns the member lists to store then, else null. */
+    @Nullable
+    List<Set<String>> completeCatchUp() {
+        long nowNanos = time.getNanos();
+        if (catchUpStartNanos == null
+                || (!listPendingImports().isEmpty() && nowNanos - catchUpStartNanos < IMPORT_TIMEOUT.toNanos())) {
+            return null;
+        }
+        catchUpStartNanos = null;
+        idsSinceCatchUp.clear();
+        idsSinceCatchUp.addAll(memberIds);
+        formerIdLists.forEach(nodeIds -> gaps.add(new Gap(nodeIds, nowNanos)));
+        formerIdLists = List.of(memberIds);
+        Set<String> sourceIds = getSourceIds();
+        gaps.removeIf(gap -> nowNanos - gap.startedAtNanos() > GAP_LIFETIME.toNanos()
+                || Sets.difference(gap.nodeIds(), sourceIds).size()
+                        < Math.min(Rendezvous.REGISTRAR_COUNT, gap.nodeIds().size()));
+        List<Set<String>> idLists = new ArrayList<>(formerIdLists);
+        gaps.forEach(gap -> idLists.add(gap.nodeIds()));
+        return idLists;
+    }
+
+    /** Returns the ids of this node and of the members from which it has imported. */
+    private Set<String> getSourceIds() {
+        Set<String> sourceIds = new HashSet<>(Set.of(self.nodeId()));
+        idsSinceImport.keySet().forEach(member -> sourceIds.add(member.nodeId()));
+        return sourceIds;
+    }
+}

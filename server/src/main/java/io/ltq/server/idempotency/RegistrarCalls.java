@@ -1,0 +1,30 @@
+package io.ltq.server.idempotency;
+
+import io.ltq.cluster.Member;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that nodes make to a registrar. No method blocks or throws. */
+interface RegistrarCalls {
+    /**
+     * Asks for a vote on {@code binding}.
+     *
+     * @param staleIds the queries that do not exist, whose bindings it replaces
+     * @param registrarIds the key's registrars according to the sender
+     * @param maxAgeMillis how long ago the key may have been used before
+     */
+    record Proposal(KeyBinding binding, Set<String> staleIds, List<String> registrarIds, long maxAgeMillis) {}
+
+    /** Asks for the keys that {@code nodeId} has among {@code members}, except those that it has among {@code importedIds}. */
+    record PageRequest(String nodeId, List<Member> members, Set<String> importedIds, long position) {}
+
+    /** Returns the binding for which the registrar votes. The future fails if it abstains. */
+    CompletableFuture<KeyBinding> requestVote(Proposal proposal);
+
+    /** Adds {@code binding} to those of its key, and returns it. */
+    CompletableFuture<KeyBinding> addBinding(KeyBinding binding);
+
+    /** The future fails unless the registrar has the request's members. */
+    CompletableFuture<BindingTable.Page> readPage(PageRequest request);
+}

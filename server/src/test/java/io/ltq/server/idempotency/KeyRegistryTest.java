@@ -1,0 +1,284 @@
+package io.ltq.server.idempotency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.ltq.cluster.Member;
+import io.ltq.server.FakeMembership;
+import io.ltq.server.OffsetClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Registries that call each other in memory. The nodes a, b and c are the registrars of {@link #KEY} among all. */
+class KeyRegistryTest {
+    private static final Duration LIFETIME = Duration.ofMinutes(4);
+    private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
+    private static final UUID KEY = findKeys(Set.of("a", "b", "c")).findFirst().orElseThrow();
+    private static final CompletableFuture<Void> OPEN = CompletableFuture.completedFuture(null);
+
+    private record TestNode(KeyRegistry registry, FakeMembership membership, List<Member> members) {}
+
+    private final OffsetClock clock = new OffsetClock();
+    private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
+
+    /** By node id, the futures for which calls to that node wait. */
+    private final Map<String, CompletableFuture<Void>> voteGates = new ConcurrentHashMap<>();
+
+    private final Map<String, CompletableFuture<Void>> pageGates = new ConcurrentHashMap<>();
+    private long incarnation;
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopAllNodes() throws IOException {
+        stopNodes(nodes.keySet().toArray(String[]::new));
+    }
+
+    @Test
+    void restartedRegistrarsAbstainUntilTheyHaveImported() throws IOException {
+        startCluster("a", "b", "c", "d");
+        stopNodes("a", "b");
+        assertThat(bindKey("c", "first").join()).isEqualTo("first");
+        Stream.of("c", "d").forEach(nodeId -> pageGates.put(nodeId, new CompletableFuture<>()));
+        voteGates.put("c", new CompletableFuture<>());
+        startNodes("a", "b");
+
+        CompletableFuture<String> repeated = bindKey("a", "second");
+
+        assertThat(repeated).isNotDone();
+        voteGates.get("c").complete(null);
+        assertThat(repeated.join()).isEqualTo("first");
+    }
+
+    @Test
+    void importsMoreBindingsThanOnePageHolds() throws IOException {
+        startCluster("a");
+        List<UUID> keys = IntStream.range(0, 2 * Registrar.PAGE_SIZE + 1)
+                .mapToObj(KeyRegistryTest::createKey)
+                .toList();
+        assertThat(keys).allMatch(key -> spendProof("a", key, Duration.ZERO).join());
+        startCluster("b");
+        stopNodes("a");
+
+        assertThat(keys).noneMatch(key -> spendProof("b", key, Duration.ZERO).join());
+    }
+
+    @Test
+    void staleBindingOnOldDisksDoesNotHideItsSuccessor() throws IOException {
+        startCluster("a", "b", "c", "d");
+        bindKey("a", "stale").join();
+        stopNodes("a", "b");
+        assertThat(bindKey("c", "successor", "stale").join()).isEqualTo("successor");
+        startNodes("a", "b");
+        awaitVotes("a", "b");
+
+        assertThat(bindKey("a", "third", "stale").join()).isEqualTo("successor");
+    }
+
+    @Test
+    void lateVoteDoesNotRestoreStaleBinding() throws IOException {
+        startCluster("a", "b", "c", "d");
+        bindKey("d", "stale").join();
+        CompletableFuture<Void> lateVote = new CompletableFuture<>();
+        voteGates.put("c", lateVote);
+        assertThat(bindKey("d", "loser").join()).isEqualTo("stale");
+        voteGates.remove("c");
+        assertThat(bindKey("d", "successor", "stale", "loser").join()).isEqualTo("successor");
+
+        lateVote.complete(null);
+
+        assertThat(bindKey("d", "fourth").join()).isEqualTo("successor");
+        stopNodes("a");
+        assertThat(bindKey("d", "fifth", "stale").join()).isEqualTo("successor");
+    }
+
+    @Test
+    void formerMajorityCannotAcceptProofAfterItsSuccessorsImported() throws IOException {
+        startCluster("c", "d", "e");
+        List<Member> formerMembers = List.copyOf(nodes.get("e").members());
+        startCluster("a", "b");
+        voteGates.put("c", CompletableFuture.failedFuture(new IOException("connection reset")));
+        assertThat(spendProof("a", KEY, Duration.ZERO).join()).isTrue();
+        nodes.get("e").members().retainAll(formerMembers);
+
+        assertUnavailable(spendProof("e", KEY, Duration.ZERO));
+    }
+
+    @Test
+    void registrarsWithoutLeaseAbstain() throws IOException {
+        startCluster("a", "b", "c");
+        Stream.of("a", "b").forEach(nodeId -> nodes.get(nodeId).membership().leaseHeld = false);
+
+        assertUnavailable(spendProof("a", KEY, Duration.ZERO));
+    }
+
+    @Test
+    void restartedClusterWaitsForRegistrarsOfOldKeysButAcceptsFreshProofs() throws IOException {
+        startCluster("a", "b", "c", "d", "e");
+        assertThat(spendProof("d", KEY, Duration.ZERO).join()).isTrue();
+        stopAllNodes();
+        startNodes("d", "e");
+        awaitVotes("d", "e");
+
+        UUID freshKey = findKeys(Set.of("a", "b", "c")).skip(1).findFirst().orElseThrow();
+        assertThat(spendProof("d", freshKey, Duration.ZERO).join()).isTrue();
+        assertUnavailable(spendProof("d", KEY, Duration.ofMinutes(1)));
+
+        startNodes("b");
+        assertThat(spendProof("d", KEY, Duration.ofMinutes(1)).join()).isFalse();
+    }
+
+    @Test
+    void acceptsKeysAgainAfterAllTheirRegistrarsAreLostForGood() throws IOException {
+        startCluster("a", "b", "c", "d", "e");
+        stopNodes("a", "b", "c");
+        UUID otherKey = findKeys(Set.of("a", "b", "d")).findFirst().orElseThrow();
+        assertThat(spendProof("d", otherKey, KeyRegistry.ASSUMED_KEY_AGE).join())
+                .isTrue();
+        assertUnavailable(bindKey("d", "early"));
+
+        clock.advanceTime(KeyRegistry.ASSUMED_KEY_AGE);
+
+        assertThat(bindKey("d", "late", "early").join()).isEqualTo("late");
+    }
+
+    @Test
+    void boundsWaitForMemberThatNeverAnswers() throws IOException {
+        pageGates.put("c", new CompletableFuture<>());
+        startNodes("a", "b", "c");
+        assertUnavailable(spendProof("a", createKey(1), Duration.ZERO));
+
+        clock.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(spendProof("a", createKey(2), Duration.ZERO).join()).isTrue();
+    }
+
+    /** Starts {@code nodeIds}, and waits until every node has stored the resulting members. */
+    private void startCluster(String... nodeIds) throws IOException {
+        startNodes(nodeIds);
+        await().until(() -> nodes.keySet().stream()
+                .allMatch(nodeId -> new MemberListFile(directory.resolve(nodeId))
+                        .readIdLists()
+                        .contains(nodes.keySet())));
+    }
+
+    private void startNodes(String... nodeIds) throws IOException {
+        for (String nodeId : nodeIds) {
+            List<Member> members = new CopyOnWriteArrayList<>();
+            FakeMembership membership =
+                    new FakeMembership(new Member(nodeId, ++incarnation, "127.0.0.1", 0, 0, ""), members);
+            KeyRegistry registry = new KeyRegistry(
+                    Files.createDirectories(directory.resolve(nodeId)),
+                    LIFETIME,
+                    membership,
+                    GatedRegistrar::new,
+                    clock);
+            nodes.put(nodeId, new TestNode(registry, membership, members));
+        }
+        List<Member> members =
+                nodes.values().stream().map(node -> node.membership().getSelf()).toList();
+        nodes.values()
+                .forEach(node -> node.members()
+                        .addAll(members.stream()
+                                .filter(member -> !node.members().contains(member))
+                                .toList()));
+    }
+
+    private void stopNodes(String... nodeIds) throws IOException {
+        for (String nodeId : nodeIds) {
+            nodes.remove(nodeId).registry().close();
+        }
+        nodes.values().forEach(node -> node.members().removeIf(member -> !nodes.containsKey(member.nodeId())));
+    }
+
+    /** Waits until each of {@code nodeIds} votes on a key that it is asked for the first time. */
+    private void awaitVotes(String... nodeIds) {
+        UUID unusedKey = findKeys(Set.of("a", "b", "c")).skip(2).findFirst().orElseThrow();
+        RegistrarCalls.Proposal lookup = new RegistrarCalls.Proposal(
+                new KeyBinding(unusedKey, "", 0, 0),
+                Set.of(),
+                Rendezvous.selectRegistrars(unusedKey, nodes.keySet()),
+                0);
+        await().until(() -> Stream.of(nodeIds)
+                .noneMatch(nodeId -> nodes.get(nodeId)
+                        .registry()
+                        .getRegistrar()
+                        .requestVote(lookup)
+                        .isCompletedExceptionally()));
+    }
+
+    private CompletableFuture<String> bindKey(String nodeId, String queryId, String... staleIds) {
+        clock.advanceTime(Duration.ofMillis(1));
+        return nodes.get(nodeId).registry().bindKey(new IdempotencyKey(KEY), queryId, LIFETIME, Set.of(staleIds));
+    }
+
+    private CompletableFuture<Boolean> spendProof(String nodeId, UUID key, Duration age) {
+        return nodes.get(nodeId).registry().recordFirstUse(key, age, LIFETIME);
+    }
+
+    private static void assertUnavailable(CompletableFuture<?> result) {
+        assertThat(result)
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withMessageContaining("too few of the nodes");
+    }
+
+    private static Stream<UUID> findKeys(Set<String> registrarIds) {
+        return Stream.iterate(0, number -> number + 1)
+                .map(KeyRegistryTest::createKey)
+                .filter(key -> registrarIds.containsAll(Rendezvous.selectRegistrars(key, NODE_IDS)));
+    }
+
+    private static UUID createKey(int number) {
+        return new UUID(number, 0);
+    }
+
+    private final class GatedRegistrar implements RegistrarCalls {
+        private final String nodeId;
+
+        GatedRegistrar(Member member) {
+            nodeId = member.nodeId();
+        }
+
+        @Override
+        public CompletableFuture<KeyBinding> requestVote(Proposal proposal) {
+            return sendCall(voteGates, registrar -> registrar.requestVote(proposal));
+        }
+
+        @Override
+        public CompletableFuture<KeyBinding> addBinding(KeyBinding binding) {
+            return sendCall(voteGates, registrar -> registrar.addBinding(binding));
+        }
+
+        @Override
+        public CompletableFuture<BindingTable.Page> readPage(PageRequest request) {
+            return sendCall(pageGates, registrar -> registrar.readPage(request));
+        }
+
+        private <T> CompletableFuture<T> sendCall(
+                Map<String, CompletableFuture<Void>> gates, Function<RegistrarCalls, CompletableFuture<T>> call) {
+            return gates.getOrDefault(nodeId, OPEN).thenCompose(unused -> {
+                TestNode node = nodes.get(nodeId);
+                return node == null
+                        ? CompletableFuture.failedFuture(new IOException("connection refused"))
+                        : call.apply(node.registry().getRegistrar());
+            });
+        }
+    }
+}
