@@ -78,6 +78,10 @@ public record QueryRequest(
 
     /** Returns the form of this request that may be stored. */
     public QueryRequest withoutCredential() {
+        return withCredential(null);
+    }
+
+    public QueryRequest withCredential(@Nullable PodCredential newCredential) {
         return new QueryRequest(
                 query,
                 parameters,
@@ -89,7 +93,7 @@ public record QueryRequest(
                 fetchTimeoutMs,
                 maxAgeSeconds,
                 previewRows,
-                null);
+                newCredential);
     }
 
     private static void requireRange(String name, int value, int minimum, int maximum) {

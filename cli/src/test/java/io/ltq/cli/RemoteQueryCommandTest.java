@@ -3,12 +3,17 @@ package io.ltq.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
+import io.ltq.api.Json;
+import io.ltq.api.PodCredential;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.ParseException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +35,8 @@ class RemoteQueryCommandTest {
     private HttpServer server;
     private volatile String authorizationHeader;
     private volatile String requestPath;
+    private volatile Headers requestHeaders;
+    private volatile String requestBody;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -76,6 +83,29 @@ class RemoteQueryCommandTest {
         assertThat(authorizationHeader).isEqualTo("Bearer secret");
     }
 
+    @Test
+    void signsInWithClientCredentialsAndSendsSecretOnlyToIssuer() throws IOException, ParseException {
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        setResponse(429, "application/problem+json", "{\"code\":\"busy\",\"detail\":\"x\"}");
+        setResponse("/issuer/", 200, "application/json", "{\"token_endpoint\":\"" + url + "/token\"}");
+        setResponse("/token", 200, "application/json", "{\"token_type\":\"DPoP\",\"access_token\":\"issued\"}");
+        Path file = Files.write(
+                directory.resolve("credential"),
+                Json.encodeValue(new PodCredential.ClientCredentials(url + "/issuer/", "id", "secret")));
+
+        assertThat(runQuery("--sign-in", "--credential-file=" + file).errorOutput())
+                .contains("busy");
+
+        assertThat(authorizationHeader).isEqualTo("DPoP issued");
+        assertThat(SignedJWT.parse(requestHeaders.getFirst("DPoP"))
+                        .getJWTClaimsSet()
+                        .getClaims())
+                .containsEntry("htm", "POST")
+                .containsEntry("htu", url + "/v1/queries");
+        assertThat(requestBody).contains("\"token\":\"issued\"", "privateJwk").doesNotContain("secret");
+        assertThat(requestHeaders).doesNotContainKey(PodCredential.HEADER_NAME);
+    }
+
     @ParameterizedTest
     @CsvSource({"--credential-file, {\"type\":secret}", "--credential-file, null", "--token-file, 'secret\nsecret'"})
     void rejectsMalformedSecretWithoutQuotingIt(String option, String content) throws IOException {
@@ -89,6 +119,7 @@ class RemoteQueryCommandTest {
     @CsvSource({
         "--allowed-origins-only, has no effect with --server",
         "--request-rate=https://pods.test=100, has no effect with --server",
+        "--sign-in, needs a --credential-file of type dpop or client_credentials",
         "--server=/relative, must start with http://"
     })
     void rejectsInvalidOption(String option, String expectedMessage) {
@@ -126,8 +157,14 @@ class RemoteQueryCommandTest {
     }
 
     private void setResponse(int httpStatus, String contentType, String body) {
-        server.createContext("/", exchange -> {
+        setResponse("/", httpStatus, contentType, body);
+    }
+
+    private void setResponse(String path, int httpStatus, String contentType, String body) {
+        server.createContext(path, exchange -> {
             try (exchange) {
+                requestHeaders = exchange.getRequestHeaders();
+                requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
                 requestPath = exchange.getRequestURI().getPath();
                 authorizationHeader = exchange.getRequestHeaders().getFirst("Authorization");
                 exchange.getResponseHeaders().set("Content-Type", contentType);

@@ -19,9 +19,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,24 +48,24 @@ public final class LtqClient {
     private static final String QUERIES_PATH = "/v1/queries";
 
     @SuppressWarnings("UnnecessaryLambda") // It is compared by identity.
-    private static final Supplier<@Nullable String> NO_TOKEN = () -> null;
+    private static final SignIn ANONYMOUS = (method, url) -> Map.of();
 
     private static final int KEY_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final RetryingTransport transport;
-    private final Supplier<@Nullable String> tokenSupplier;
+    private final SignIn signIn;
     private final OwnerCredentials ownerCredentials;
     private final Consumer<ConnectionAttempt> observer;
 
     private LtqClient(
             RetryingTransport transport,
-            Supplier<@Nullable String> tokenSupplier,
+            SignIn signIn,
             OwnerCredentials ownerCredentials,
             Consumer<ConnectionAttempt> observer) {
         this.ownerCredentials = ownerCredentials;
         this.transport = transport;
-        this.tokenSupplier = tokenSupplier;
+        this.signIn = signIn;
         this.observer = observer;
     }
 
@@ -75,17 +76,22 @@ public final class LtqClient {
 
     /** Returns a client for another user that shares this client's connections. */
     public LtqClient withTokenSupplier(Supplier<@Nullable String> newTokenSupplier) {
-        return new LtqClient(transport, newTokenSupplier, new OwnerCredentials(null), observer);
+        return withSignIn(SignIn.ofBearer(newTokenSupplier));
+    }
+
+    /** Returns a client for the user of {@code newSignIn} that shares this client's connections. */
+    public LtqClient withSignIn(SignIn newSignIn) {
+        return new LtqClient(transport, newSignIn, new OwnerCredentials(null), observer);
     }
 
     /** Returns a client for the queries that another client submitted without a token and with {@code podCredential}. */
     public LtqClient withPodCredential(@Nullable PodCredential podCredential) {
-        return new LtqClient(transport, tokenSupplier, new OwnerCredentials(podCredential), observer);
+        return new LtqClient(transport, signIn, new OwnerCredentials(podCredential), observer);
     }
 
     /** Returns a client that shares this client's connections and reports each request on the calling thread. */
     public LtqClient withObserver(Consumer<ConnectionAttempt> newObserver) {
-        return new LtqClient(transport, tokenSupplier, ownerCredentials, newObserver);
+        return new LtqClient(transport, signIn, ownerCredentials, newObserver);
     }
 
     /** Starts a query and returns once it is accepted. A submission that gets no answer is repeated, and runs once. */
@@ -97,11 +103,8 @@ public final class LtqClient {
 
     /** Starts a query, or returns from offset 0 the one that this user has submitted with {@code idempotencyKey}. */
     public QueryStream submitQuery(QueryRequest request, String idempotencyKey) {
-        EventConnection connection = openConnection(
-                new Call("POST", QUERIES_PATH, request, tokenSupplier, null, idempotencyKey, CallKind.SUBMISSION),
-                request.podCredential());
-        return new ResumingQueryStream(
-                transport, connection, 0, createResumer(connection.getAccepted().id(), request.podCredential()));
+        QueryCalls calls = new QueryCalls(request.podCredential());
+        return new ResumingQueryStream(transport, calls.submitQuery(request, idempotencyKey), 0, calls);
     }
 
     /** Returns the stream of query {@code id} from row {@code offset} on. */
@@ -111,8 +114,8 @@ public final class LtqClient {
 
     /** Resumes a query that was submitted with a {@code podCredential}, which the cluster does not store. */
     public QueryStream resumeQuery(String id, int offset, @Nullable PodCredential podCredential) {
-        IntFunction<EventConnection> resumer = createResumer(id, podCredential);
-        return new ResumingQueryStream(transport, resumer.apply(offset), offset, resumer);
+        QueryCalls calls = new QueryCalls(podCredential);
+        return new ResumingQueryStream(transport, calls.resumeQuery(id, offset), offset, calls);
     }
 
     /** Returns the manifest of an ended query. */
@@ -148,7 +151,7 @@ public final class LtqClient {
                         "DELETE",
                         formatQueryPath(id),
                         null,
-                        tokenSupplier,
+                        signIn,
                         ownerCredentials.findCredential(id),
                         null,
                         CallKind.JSON),
@@ -160,37 +163,13 @@ public final class LtqClient {
                 });
     }
 
-    private IntFunction<EventConnection> createResumer(String id, @Nullable PodCredential podCredential) {
-        String prefix = formatQueryPath(id) + "/results?offset=";
-        String method = podCredential == null ? "GET" : "POST";
-        ResumeBody body = podCredential == null ? null : new ResumeBody(podCredential);
-        return offset -> openConnection(
-                new Call(
-                        method,
-                        prefix + offset,
-                        body,
-                        tokenSupplier,
-                        ownerCredentials.findCredential(id),
-                        null,
-                        CallKind.RESUME),
-                podCredential);
-    }
-
-    private EventConnection openConnection(Call call, @Nullable PodCredential podCredential) {
-        EventConnection connection = transport.sendCall(call, observer, EventConnection::new);
-        if (podCredential != null && tokenSupplier.equals(NO_TOKEN)) {
-            ownerCredentials.addCredential(connection.getAccepted().id(), podCredential);
-        }
-        return connection;
-    }
-
     private <T> T getJson(String id, String suffix, Class<T> type) {
         return transport.sendCall(
                 new Call(
                         "GET",
                         formatQueryPath(id) + suffix,
                         null,
-                        tokenSupplier,
+                        signIn,
                         ownerCredentials.findCredential(id),
                         null,
                         CallKind.JSON),
@@ -206,10 +185,57 @@ public final class LtqClient {
         return QUERIES_PATH + "/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
     }
 
+    /** Opens the connections of one stream, with a fixed credential or else the session's. Confined to its reader. */
+    private final class QueryCalls implements ResumingQueryStream.Resumer {
+        private final @Nullable PodCredential fixedCredential;
+        private @Nullable PodCredential sentCredential;
+
+        QueryCalls(@Nullable PodCredential fixedCredential) {
+            this.fixedCredential = fixedCredential;
+        }
+
+        EventConnection submitQuery(QueryRequest request, String idempotencyKey) {
+            sentCredential = findCredential();
+            QueryRequest body = request.withCredential(sentCredential);
+            return openConnection(
+                    new Call("POST", QUERIES_PATH, body, signIn, null, idempotencyKey, CallKind.SUBMISSION));
+        }
+
+        @Override
+        public EventConnection resumeQuery(String id, int offset) {
+            sentCredential = findCredential();
+            return openConnection(new Call(
+                    sentCredential == null ? "GET" : "POST",
+                    formatQueryPath(id) + "/results?offset=" + offset,
+                    sentCredential == null ? null : new ResumeBody(sentCredential),
+                    signIn,
+                    ownerCredentials.findCredential(id),
+                    null,
+                    CallKind.RESUME));
+        }
+
+        @Override
+        public boolean hasNewCredential() {
+            return !Objects.equals(findCredential(), sentCredential);
+        }
+
+        private @Nullable PodCredential findCredential() {
+            return fixedCredential != null ? fixedCredential : signIn.getPodCredential();
+        }
+
+        private EventConnection openConnection(Call call) {
+            EventConnection connection = transport.sendCall(call, observer, EventConnection::new);
+            if (fixedCredential != null && signIn.equals(ANONYMOUS)) {
+                ownerCredentials.addCredential(connection.getAccepted().id(), fixedCredential);
+            }
+            return connection;
+        }
+    }
+
     /** Builds a client. */
     public static final class Builder {
         private final List<URI> servers;
-        private Supplier<@Nullable String> tokenSupplier = NO_TOKEN;
+        private SignIn signIn = ANONYMOUS;
         private Duration responseTimeout = Duration.ofSeconds(5);
         private Duration silenceTimeout = Duration.ofMillis(1500);
         private Duration retryTimeout = Duration.ofSeconds(60);
@@ -234,7 +260,12 @@ public final class LtqClient {
 
         /** Sets the source of the user's JWT. It is called for every request, so a refreshed token takes effect. */
         public Builder setTokenSupplier(Supplier<@Nullable String> tokenSupplier) {
-            this.tokenSupplier = tokenSupplier;
+            return setSignIn(SignIn.ofBearer(tokenSupplier));
+        }
+
+        /** Sets the user's session, such as one with DPoP, in place of a token supplier. */
+        public Builder setSignIn(SignIn signIn) {
+            this.signIn = signIn;
             return this;
         }
 
@@ -277,10 +308,7 @@ public final class LtqClient {
                             .build();
             ClientConfig config = new ClientConfig(responseTimeout, silenceTimeout, retryTimeout, busyTimeout);
             return new LtqClient(
-                    new RetryingTransport(servers, config, client),
-                    tokenSupplier,
-                    new OwnerCredentials(null),
-                    attempt -> {});
+                    new RetryingTransport(servers, config, client), signIn, new OwnerCredentials(null), attempt -> {});
         }
     }
 }

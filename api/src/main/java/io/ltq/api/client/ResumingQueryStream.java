@@ -7,7 +7,6 @@ import io.ltq.api.QueryStream;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,24 +16,28 @@ import org.jspecify.annotations.Nullable;
  * exception.
  */
 final class ResumingQueryStream implements QueryStream {
+    /** Opens the further connections of a stream. */
+    interface Resumer {
+        EventConnection resumeQuery(String id, int offset);
+
+        /** Returns whether a resume would bring the query another credential. */
+        boolean hasNewCredential();
+    }
+
     private static final long REPEATED_CUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final RetryingTransport transport;
-    private final IntFunction<EventConnection> connectAtOffset;
+    private final Resumer resumer;
     private volatile EventConnection connection;
     private volatile boolean isClosed;
     private boolean isAcceptedDelivered;
     private int nextOffset;
 
-    ResumingQueryStream(
-            RetryingTransport transport,
-            EventConnection connection,
-            int offset,
-            IntFunction<EventConnection> connectAtOffset) {
+    ResumingQueryStream(RetryingTransport transport, EventConnection connection, int offset, Resumer resumer) {
         this.transport = transport;
         this.connection = connection;
         this.nextOffset = offset;
-        this.connectAtOffset = connectAtOffset;
+        this.resumer = resumer;
     }
 
     @Override
@@ -46,7 +49,12 @@ final class ResumingQueryStream implements QueryStream {
         long startNanos = System.nanoTime();
         for (int cutCount = 0; !isClosed; cutCount++) {
             try {
-                return trackEvent(connection.readEvent());
+                QueryEvent event = trackEvent(connection.readEvent());
+                if (event instanceof QueryEvent.Progress && resumer.hasNewCredential()) {
+                    connection.close();
+                    replaceConnection();
+                }
+                return event;
             } catch (IOException exception) {
                 connection.close();
                 if (System.nanoTime() - startNanos
@@ -59,6 +67,9 @@ final class ResumingQueryStream implements QueryStream {
                 if (cutCount > 0) {
                     LockSupport.parkNanos(REPEATED_CUT_DELAY_NANOS);
                 }
+                if (!isClosed) {
+                    transport.recordFailure(connection.getServer());
+                }
                 replaceConnection();
             }
         }
@@ -67,8 +78,7 @@ final class ResumingQueryStream implements QueryStream {
 
     private void replaceConnection() {
         if (!isClosed) {
-            transport.recordFailure(connection.getServer());
-            connection = connectAtOffset.apply(nextOffset);
+            connection = resumer.resumeQuery(connection.getAccepted().id(), nextOffset);
         }
         if (isClosed) {
             connection.close();

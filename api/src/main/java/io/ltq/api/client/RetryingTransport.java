@@ -17,10 +17,10 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a call to one server after another until one answers it or the retry timeout passes. Thread-safe. */
@@ -30,7 +30,7 @@ final class RetryingTransport {
             String method,
             String target,
             @Nullable Object body,
-            Supplier<@Nullable String> tokenSupplier,
+            SignIn signIn,
             @Nullable PodCredential ownerCredential,
             @Nullable String idempotencyKey,
             CallKind kind) {}
@@ -161,13 +161,14 @@ final class RetryingTransport {
 
     private static HttpRequest buildRequest(URI server, Call call, Duration responseTimeout)
             throws JsonProcessingException {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(server + call.target()))
+        URI url = URI.create(server + call.target());
+        HttpRequest.Builder builder = HttpRequest.newBuilder(url)
                 .timeout(responseTimeout)
                 .header("Accept", call.kind() == CallKind.JSON ? "application/json" : "application/x-ndjson");
-        String token = call.tokenSupplier().get();
-        if (token != null) {
+        for (Map.Entry<String, String> header :
+                call.signIn().createHeaders(call.method(), url).entrySet()) {
             try {
-                builder.header("Authorization", "Bearer " + token);
+                builder.header(header.getKey(), header.getValue());
             } catch (IllegalArgumentException exception) {
                 // The cause is dropped because its message contains the token.
                 throw new LtqException(

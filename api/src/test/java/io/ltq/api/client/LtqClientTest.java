@@ -22,6 +22,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -99,6 +100,33 @@ class LtqClientTest {
         assertThat(resume.line()).isEqualTo("POST /v1/queries/q1/results?offset=1");
         assertThat(resume.authorization()).isEqualTo("Bearer t2");
         assertThat(resume.body()).isEqualTo("{\"podCredential\":{\"type\":\"bearer\",\"token\":\"pod\"}}");
+    }
+
+    @Test
+    void signsEachAttemptAndPassesRenewedCredentialToRunningQuery() {
+        replies.add(new Reply(503, "", false));
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"progress\"}\n" + formatRow(1), true));
+        replies.add(new Reply(200, ACCEPTED + formatRow(1) + END, false));
+        AtomicInteger attemptCount = new AtomicInteger();
+        SignIn signIn = new SignIn() {
+            @Override
+            public Map<String, String> createHeaders(String method, URI url) {
+                return Map.of("Authorization", attemptCount.incrementAndGet() + " " + method + " " + url.getPath());
+            }
+
+            @Override
+            public PodCredential getPodCredential() {
+                return new PodCredential.Bearer(attemptCount.get() < 2 ? "first" : "renewed");
+            }
+        };
+
+        assertThat(describeEvents(builder.setSignIn(signIn).build().submitQuery(QUERY)))
+                .containsExactly("Accepted", "0", "Progress", "1", "End");
+        assertThat(requests)
+                .extracting(Request::authorization)
+                .containsExactly("1 POST /v1/queries", "2 POST /v1/queries", "3 POST /v1/queries/q1/results");
+        assertThat(requests.get(1).body()).contains("first");
+        assertThat(requests.get(2).body()).contains("renewed");
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.cli.TextFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +19,18 @@ final class CredentialOption {
             description = "A JSON file with a podCredential of type bearer, dpop or client_credentials.")
     private @Nullable Path credentialFile;
 
+    private @Nullable PodCredential lastCredential;
+
+    /** Reads a regular file on every call, so that a session uses a token that was renewed meanwhile. */
     @Nullable
     PodCredential readCredential() {
-        if (credentialFile == null) {
-            return null;
+        if (credentialFile != null && (lastCredential == null || Files.isRegularFile(credentialFile))) {
+            lastCredential = parseFile(credentialFile);
         }
+        return lastCredential;
+    }
+
+    private static PodCredential parseFile(Path credentialFile) {
         String expectation =
                 credentialFile + " must hold a JSON object whose \"type\" is bearer, dpop or client_credentials";
         try {

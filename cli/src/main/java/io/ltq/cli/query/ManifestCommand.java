@@ -46,10 +46,7 @@ public final class ManifestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Manifest manifest = serverOptions
-                .createClient()
-                .withPodCredential(credentialOption.readCredential())
-                .getManifest(id, outcome, urlPrefix);
+        Manifest manifest = serverOptions.createClient(credentialOption).getManifest(id, outcome, urlPrefix);
         ObjectWriter writer =
                 Json.MAPPER.writerWithDefaultPrettyPrinter().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
         if (Terminal.isStandardOutput()) {

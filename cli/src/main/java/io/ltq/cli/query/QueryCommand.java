@@ -99,13 +99,17 @@ public final class QueryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        PodCredential credential = credentialOption.readCredential();
+        PodCredential credential = serverOptions.readExplicitCredential(credentialOption);
         return serverOptions.hasServers() || resumedId != null ? runOnCluster(credential) : runEmbedded(credential);
     }
 
     private int runEmbedded(@Nullable PodCredential credential) {
         if (idempotencyKey != null) {
             throw new IllegalArgumentException("--idempotency-key needs --server; this process keeps no query");
+        }
+        if (serverOptions.signsIn()) {
+            throw new IllegalArgumentException(
+                    "--sign-in needs --server; this process uses --credential-file directly");
         }
         String token = serverOptions.readToken();
         QueryRequest request = requestOptions.createRequest(
@@ -123,7 +127,7 @@ public final class QueryCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--request-rate has no effect with --server; a cluster sends each pod at most 10 requests per second");
         }
-        LtqClient client = serverOptions.createClient().withPodCredential(credential);
+        LtqClient client = serverOptions.createClient(credentialOption);
         Function<String, String> explanationById =
                 id -> Objects.requireNonNullElse(client.getStatus(id).explanation(), "");
         if (resumedId != null) {

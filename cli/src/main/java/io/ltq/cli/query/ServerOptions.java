@@ -1,8 +1,12 @@
 package io.ltq.cli.query;
 
+import io.ltq.api.PodCredential;
 import io.ltq.api.client.LtqClient;
+import io.ltq.api.client.SignIn;
 import io.ltq.cli.TextFiles;
+import io.ltq.fetch.credential.DpopSignIn;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,17 +29,55 @@ final class ServerOptions {
             description = "A file with the user's bearer token (default: the variable LTQ_TOKEN).")
     private @Nullable Path tokenFile;
 
+    @Option(
+            names = "--sign-in",
+            description =
+                    "Sign in to --server with DPoP, as the user of --credential-file. A client secret stays in this process.")
+    private boolean signsIn;
+
     private @Nullable String lastToken;
 
     boolean hasServers() {
         return !servers.isEmpty();
     }
 
-    LtqClient createClient() {
+    boolean signsIn() {
+        return signsIn;
+    }
+
+    /** Returns the credential that calls must name. With {@code --sign-in} there is none, since the session has it. */
+    @Nullable
+    PodCredential readExplicitCredential(CredentialOption credentialOption) {
+        return signsIn ? null : credentialOption.readCredential();
+    }
+
+    LtqClient createClient(CredentialOption credentialOption) {
         if (servers.isEmpty()) {
             throw new IllegalArgumentException("--server is required to look up a query by its id");
         }
-        return LtqClient.newBuilder(servers).setTokenSupplier(this::readToken).build();
+        SignIn signIn = signsIn ? createDpopSignIn(credentialOption) : SignIn.ofBearer(this::readToken);
+        return LtqClient.newBuilder(servers)
+                .setSignIn(signIn)
+                .build()
+                .withPodCredential(readExplicitCredential(credentialOption));
+    }
+
+    private SignIn createDpopSignIn(CredentialOption credentialOption) {
+        if (tokenFile != null) {
+            throw new IllegalArgumentException("--sign-in and --token-file both name the user; pass one of them");
+        }
+        if (credentialOption.readCredential() instanceof PodCredential.ClientCredentials credentials) {
+            return DpopSignIn.ofClientCredentials(
+                    credentials,
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+        }
+        return DpopSignIn.ofSession(() -> {
+            if (credentialOption.readCredential() instanceof PodCredential.Dpop credential) {
+                return credential;
+            }
+            throw new IllegalArgumentException(
+                    "--sign-in needs a --credential-file of type dpop or client_credentials");
+        });
     }
 
     /** Reads a regular file on every call, so that a resume uses a token that was refreshed meanwhile. */

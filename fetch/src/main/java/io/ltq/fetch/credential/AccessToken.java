@@ -60,7 +60,7 @@ public final class AccessToken {
             return bearerFields;
         }
         if (signedProof == null) {
-            return List.of(authorization, signer.createProof("GET", url, tokenHash));
+            return List.of(authorization, createProof("GET", url));
         }
         return signedProof.tryUse() ? List.of(authorization, signedProof.field()) : null;
     }
@@ -93,13 +93,21 @@ public final class AccessToken {
                         .orElseThrow());
     }
 
+    String getValue() {
+        return authorization.getValue().split(" ", 2)[1];
+    }
+
+    HeaderField createProof(String method, DocumentUrl url) {
+        return requireNonNull(signer).createProof(method, url, tokenHash);
+    }
+
     boolean hasExpensiveProofs() {
         return signer != null && !signer.isCheap();
     }
 
     /** Returns this token with a proof for one GET of {@code url}. */
     AccessToken signProof(DocumentUrl url, TimeSource time) {
-        HeaderField proof = requireNonNull(signer).createProof("GET", url, tokenHash);
+        HeaderField proof = createProof("GET", url);
         return new AccessToken(this, new SignedProof(proof, time.getNanos(), time, new AtomicBoolean()));
     }
 }

@@ -78,8 +78,8 @@ public final class CredentialRegistry {
             return createFixedSource(
                     new AccessToken(dpop.token(), new ProofSigner(ProofKey.parseKey(dpop.privateJwk()))));
         }
-        TokenEndpointClient endpoint =
-                new TokenEndpointClient((PodCredential.ClientCredentials) credential, issuerClient);
+        TokenEndpointClient endpoint = new TokenEndpointClient(
+                (PodCredential.ClientCredentials) credential, ProofKey.generateKey(), issuerClient::sendRequest);
         return new RenewingTokenSource(endpoint::requestToken, timeSource);
     }
 

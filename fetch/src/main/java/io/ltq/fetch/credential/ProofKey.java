@@ -68,8 +68,12 @@ final class ProofKey {
     }
 
     static ProofKey generateKey() {
+        return parseKey(generateJwk().toJSONObject());
+    }
+
+    static ECKey generateJwk() {
         try {
-            return new ProofKey(new ECKeyGenerator(Curve.P_256).generate());
+            return new ECKeyGenerator(Curve.P_256).generate();
         } catch (JOSEException e) {
             throw new IllegalStateException("Cannot generate a P-256 key", e);
         }

@@ -10,7 +10,6 @@ import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.fetch.http.HeaderField;
-import io.ltq.fetch.http.IssuerHttpClient;
 import io.ltq.fetch.http.IssuerHttpClient.Response;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +18,7 @@ import java.net.URLEncoder;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +30,11 @@ final class TokenEndpointClient {
 
     record Grant(AccessToken token, long lifetimeNanos) {}
 
+    /** Sends a GET, or a POST if there is a {@code form}. */
+    interface IssuerCalls {
+        CompletableFuture<Response> sendRequest(DocumentUrl url, List<HeaderField> fields, @Nullable String form);
+    }
+
     /** Its message quotes nothing that the issuer sent, so it is safe to log. */
     private static final class GrantException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -39,16 +44,17 @@ final class TokenEndpointClient {
         }
     }
 
-    private final IssuerHttpClient client;
+    private final IssuerCalls client;
     private final DocumentUrl discoveryUrl;
     private final HeaderField clientAuthorization;
-    private final ProofKey key = ProofKey.generateKey();
-    private final ProofSigner issuerSigner = new ProofSigner(key);
+    private final ProofSigner issuerSigner;
 
     /** An issuer's nonce is not valid at its origin's pods. */
-    private final ProofSigner podSigner = new ProofSigner(key);
+    private final ProofSigner podSigner;
 
-    TokenEndpointClient(PodCredential.ClientCredentials credentials, IssuerHttpClient client) {
+    TokenEndpointClient(PodCredential.ClientCredentials credentials, ProofKey key, IssuerCalls client) {
+        issuerSigner = new ProofSigner(key);
+        podSigner = new ProofSigner(key);
         this.client = client;
         discoveryUrl = getDiscoveryUrl(credentials);
         String secret = URLEncoder.encode(credentials.clientId(), UTF_8) + ":"

@@ -22,10 +22,12 @@ import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.api.client.LtqClient;
 import io.ltq.cli.ExitCodes;
+import io.ltq.fetch.credential.DpopSignIn;
 import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -129,6 +131,26 @@ class SolidInteropTest {
                 .POST(BodyPublishers.ofByteArray(
                         Json.encodeValue(query.setPodCredential(credential).build())));
         assertThat(SolidServer.sendRequest(request)).contains("bob to friends", "\"complete\"");
+    }
+
+    @Test
+    void javaClientSignsInWithDpopAndReadsPrivatePosts() throws Exception {
+        SolidUser alice = network.getUser("alice");
+        PodCredential.Dpop credential = alice.fetchDpopCredential();
+
+        for (DpopSignIn signIn : List.of(
+                DpopSignIn.ofSession(() -> credential),
+                DpopSignIn.ofClientCredentials(
+                        alice.getClientCredentials(),
+                        HttpClient.newBuilder()
+                                .version(HttpClient.Version.HTTP_1_1)
+                                .build()))) {
+            Answer answer = runQuery(
+                    cluster.createClient().withSignIn(signIn),
+                    QueryRequest.newBuilder(network.formatHomepageQuery("alice")));
+
+            assertThat(answer.texts()).as("%s", answer).isEqualTo(HOMEPAGES_BY_VIEWER.get("alice"));
+        }
     }
 
     @Test
