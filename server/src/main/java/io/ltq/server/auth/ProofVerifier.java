@@ -69,8 +69,8 @@ public final class ProofVerifier {
                     .toString();
             return new Proof(
                     hash,
-                    Duration.ofMillis(
-                            time.getEpochMillis() - claims.getIssueTime().getTime()));
+                    Duration.ofMillis(time.getEpochMillis()
+                            - claims.getIssueTime().toInstant().toEpochMilli()));
         });
     }
 
