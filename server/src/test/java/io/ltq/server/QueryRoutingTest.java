@@ -86,11 +86,11 @@ class QueryRoutingTest {
     @Test
     void holdsAResumeUntilAnUnresponsiveExecutorIsRemoved() throws IOException {
         OpenStream stream = executor.client().startHeldQuery(null);
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             Member paused = redirectForwardPort(socket);
             CompletableFuture<Reply> resume = resumeAsync(peer, stream);
-            try (Socket connection = socket.accept()) {
-                assertThat(connection.getInputStream().read()).isEqualTo('G');
+            try (Socket connection = acceptGetRequest(socket)) {
+                assertThat(resume).as("the resume over %s", connection).isNotDone();
                 cluster.members.remove(paused);
                 await().until(() -> cluster.getClaimCount(stream.getQueryId()) > 0);
                 cluster.pods.releaseHeldDocument();
@@ -117,11 +117,10 @@ class QueryRoutingTest {
     @Test
     void closesAForwardedStreamThatStalls() throws IOException {
         OpenStream stream = executor.client().startHeldQuery(null);
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             redirectForwardPort(socket);
             CompletableFuture<Reply> resume = resumeAsync(peer, stream);
-            try (Socket connection = socket.accept()) {
-                assertThat(connection.getInputStream().read()).isEqualTo('G');
+            try (Socket connection = acceptGetRequest(socket)) {
                 connection
                         .getOutputStream()
                         .write("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n"
@@ -305,6 +304,18 @@ class QueryRoutingTest {
                 member.nodeId(), member.incarnation(), member.host(), 0, socket.getLocalPort(), member.url());
         cluster.members.set(cluster.members.indexOf(member), replacement);
         return replacement;
+    }
+
+    /** Closes the connections of earlier POST requests, with which the peer imports idempotency keys. */
+    private static Socket acceptGetRequest(ServerSocket socket) throws IOException {
+        Socket connection = socket.accept();
+        int firstByte = connection.getInputStream().read();
+        if (firstByte == 'P') {
+            connection.close();
+            return acceptGetRequest(socket);
+        }
+        assertThat(firstByte).isEqualTo('G');
+        return connection;
     }
 
     private static CompletableFuture<Reply> resumeAsync(TestNode node, OpenStream stream) {
