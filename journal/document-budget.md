@@ -49,3 +49,33 @@ Three nodes with heaps of 1 GiB, against nginx on a saturated machine; one run e
 | 10 bodies that expand to 210 MB | `too_large` in 0.2 s |
 
 No node failed or logged a warning. An owner's time for hashing and projecting is bounded per body, but is not charged to the query.
+
+## Overload by bodies that the executor parses
+The test above used inline contexts, which owners parse. `benchmarks/formats/run` then offered homepages of 8,050 documents that only the executor can parse. There were three faults.
+
+- **Admission saw no queue.** Queries take turns on a loop and in the pool, so a probe waits for one slice of each: ten queries with 18 s of parsing queued showed about 5 ms.
+  The probe of the pool's executor saw nothing, because `ParserPool` has its own queue. So the window grew under overload.
+- **Deadlines counted the wait.** A wait for the query's loop extended nothing below 40 ms per turn, and one for the pool only while the query had no thread at all.
+- **Bodies below 64 KiB were charged to no budget** while they waited for their loop.
+
+`ParserWait` now sums the time for which a query with unparsed bodies waits for either kind of thread. It extends that query's deadline. Its sum over all queries, per second, is the
+number that wait, which is admission's queue `bodies`: the window shrinks from two per loop on. A query alone waits for nobody, so it cannot get others refused.
+Every unparsed body is charged on arrival, and a query expects its unread responses to have the mean size of its earlier ones, so most bodies are no longer requested twice.
+
+| Rejected on paper | Why |
+| --- | --- |
+| The age of the oldest unparsed body as the delay | One query over large documents would make the node refuse everyone |
+| Treating such queries as compute-bound | That bucket holds 0.4 s per loop, less than one of these queries, so it would refuse at half load. It also needs a prediction |
+| Refusing by the fill of the body budget | Two queries of one user fill it |
+| Extending the deadline by every wait for a loop | Each ordinary query would send deadline updates to all owners |
+
+One node on four cores of a shared machine, with a heap of 2 GiB, JDK 25 and nginx. One run each, with the loads one after another on the same node, and not in the same order. The changes were not measured apart.
+
+| Documents | Offered per second | Before | After |
+| --- | --- | --- | --- |
+| JSON-LD, 20 KB, one remote context | 6 | 29 complete in a median of 12.9 s, 91 `busy` | 35 complete in 3.2 s, 145 `busy` |
+| The same, 60 KB | 4 | no `busy`; 47 of 48 streams cut | 11 complete in 25.6 s, 49 `busy` |
+| RDF/XML, 20 KB | 2 | no `busy`; 20 of 20 `deadline` after 43.6 s | 6 complete in 24.6 s, 34 `busy` |
+| JSON-LD, 20 KB, a context per pod | 6 | | 19 complete in 5.3 s, 71 `busy` |
+
+The window counts documents, not their cost, so the first burst of such queries is accepted whole and is slow.

@@ -20,7 +20,7 @@ public record QueryDelay(long totalMs, Map<Cause, Long> msByCause) {
         OVERLOAD,
         /** The throttle of very large queries. */
         THROTTLE,
-        /** Other queries' use of the parser threads. */
+        /** Other queries' use of the threads that parse this query's documents. */
         PARSERS,
         /** Other queries' use of the memory for large documents. */
         MEMORY

@@ -145,6 +145,7 @@ final class Node implements AutoCloseable {
                 Map.of("network_loops", listLoops(networkLoops), "parsers", List.of(parsers)),
                 fetcher::getPeerLoads,
                 podFetcher::getBacklogDelayNanos,
+                engine.getStatistics()::getParserWaitNanos,
                 podFetcher::hasWidespreadBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());

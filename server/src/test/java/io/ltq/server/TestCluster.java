@@ -82,6 +82,7 @@ final class TestCluster implements AutoCloseable {
                         Map.of(),
                         () -> peerLoads,
                         () -> 0,
+                        () -> 0,
                         () -> false,
                         () -> 0,
                         () -> membersWithoutMemory.contains(self) ? 1 : 0),

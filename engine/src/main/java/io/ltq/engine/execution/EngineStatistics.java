@@ -12,6 +12,7 @@ public final class EngineStatistics {
     final LongAdder documentsRead = new LongAdder();
     final LongAdder documentsPending = new LongAdder();
     final LongAdder cpuNanos = new LongAdder();
+    final LongAdder parserWaitNanos = new LongAdder();
 
     private final LoaderResources loaderResources;
 
@@ -48,9 +49,9 @@ public final class EngineStatistics {
         return loaderResources.parserPool().getCpuNanos();
     }
 
-    /** Returns the longest time for which a query has now been waiting for the parser pool, or 0. */
-    public long getParserQueueDelayNanos() {
-        return loaderResources.parserPool().getQueueDelayNanos();
+    /** Returns the sum over all queries of the time that their bodies have waited for threads that other queries had. */
+    public long getParserWaitNanos() {
+        return parserWaitNanos.sum();
     }
 
     /** Returns the size of the bodies that wait for a parser or a JSON-LD context. */

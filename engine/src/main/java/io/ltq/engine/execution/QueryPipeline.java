@@ -52,6 +52,7 @@ final class QueryPipeline {
     private final TermDictionary dictionary;
     private final Evaluator evaluator;
     private final BatchPacer pacer;
+    private final ParserWait parserWait;
     private final Traversal traversal;
     private final PreviewPublisher previews;
     private final ManifestWriter manifest;
@@ -86,12 +87,17 @@ final class QueryPipeline {
         traversal = new Traversal(
                 plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), scheduler::wakeUp);
         pacer = new BatchPacer(scheduler, timings, traversal);
+        parserWait = new ParserWait(traversal, timings, services.statistics());
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         evaluationDeadline.startTimer(context.getTimeoutNanos());
         guardDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         guardDeadline.startTimer(context.getTimeoutNanos());
+    }
+
+    void startSlice() {
+        parserWait.startSlice();
     }
 
     /** Returns whether the fetcher throttles this query now. If so, a slice starts when it may continue. */
@@ -160,6 +166,7 @@ final class QueryPipeline {
             commitRows();
         }
         pacer.paceResponses(phase == Phase.TRAVERSING && (hasFoundRow || previews.hasPublishedRows()));
+        parserWait.finishSlice();
         return hasUnsentRequests || hasWork();
     }
 
@@ -324,6 +331,7 @@ final class QueryPipeline {
 
     private long updateDelayAccount() {
         traversal.recordDelays(delays);
+        parserWait.recordDelay(delays);
         return delays.getTotalNanos();
     }
 

@@ -103,6 +103,7 @@ final class QueryRunner implements QueryState.Control {
             if (pipeline == null) {
                 pipeline = createPipeline();
             }
+            pipeline.startSlice();
             boolean isPaused = !isCancelRequested && pipeline.pauseIfThrottled();
             return !isPaused && runPipeline(pipeline);
         } catch (RejectedExecutionException e) {

@@ -150,13 +150,16 @@ public final class Traversal {
             return false;
         }
         int openedCount = 0;
-        while (openedCount < REQUESTS_PER_BATCH && !extractor.hasWork() && openNextRequest()) {
+        while (openedCount < REQUESTS_PER_BATCH
+                && !extractor.hasWork()
+                && !loader.isBacklogged()
+                && openNextRequest()) {
             openedCount++;
         }
         int backgroundCount = loader.hasForegroundResults() || isBackgroundPaused()
                 ? 0
                 : Math.min(unsentBackgroundDocuments.size(), BACKGROUND_REQUESTS_PER_BATCH);
-        for (int count = 0; count < backgroundCount; count++) {
+        for (int count = 0; count < backgroundCount && !loader.isBacklogged(); count++) {
             requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND);
         }
         if (openedCount + backgroundCount > 0) {
@@ -236,6 +239,16 @@ public final class Traversal {
     /** Reports the time by which the deadline is extended. Requires that fetching has not been stopped. */
     public void recordDelays(DelayAccount account) {
         loader.recordDelays(account);
+    }
+
+    /** Returns whether bodies wait for this query's thread, the parser pool or a JSON-LD context. */
+    public boolean hasUnparsedBodies() {
+        return loader.hasUnparsedBodies();
+    }
+
+    /** Returns the time that the query has lost to other queries in the parser pool. */
+    public long getPoolWaitNanos() {
+        return loader.getPoolWaitNanos();
     }
 
     /** Tells the fetcher of an extended deadline. */

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  *
  * @param executors the other executors for which queries wait, grouped by the name of their queue in the metrics
  * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
+ * @param parserWaitNanos the running total, over all queries, of the time that their bodies have waited for a thread
  * @param hasConnectionBacklog whether this node's requests wait for connections at most providers
  * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection, which one provider can cause
  * @param memoryUtilization the used share of the memory for running queries
@@ -26,6 +27,7 @@ public record LoadSources(
         Map<String, List<? extends Executor>> executors,
         Supplier<Map<Member, PeerLoad>> peerLoads,
         LongSupplier backlogDelayNanos,
+        LongSupplier parserWaitNanos,
         BooleanSupplier hasConnectionBacklog,
         IntSupplier poolDelayedQueryCount,
         DoubleSupplier memoryUtilization) {}

@@ -20,6 +20,12 @@ final class QueueMonitor {
     /** The delay that stands for a connection backlog, whose length is not measured. It makes the node refuse. */
     private static final double CONNECTION_BACKLOG_SECONDS = 2 * AdmissionPolicy.MAX_DELAY_SECONDS;
 
+    /**
+     * The delay that stands for one query per loop whose bodies wait for a thread. Queries take turns, so a probe sees only
+     * one slice of each, and not the seconds of parsing behind it. Two such queries per loop keep the threads busy.
+     */
+    private static final double SECONDS_PER_QUERY_AWAITING_PARSER = WorkWindow.TARGET_DELAY_SECONDS / 2;
+
     private record Queue(DoubleSupplier sampler, DelayFilter filter) {}
 
     private static final class QueryLoop {
@@ -46,6 +52,8 @@ final class QueueMonitor {
     private final List<QueryLoop> queryLoops;
     private final Map<String, Queue> queues = new LinkedHashMap<>();
     private final LongSupplier nanoClock;
+    private long parserWaitNanos;
+    private long parserWaitSampledAtNanos;
 
     QueueMonitor(LoadSources sources, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -71,6 +79,9 @@ final class QueueMonitor {
                                 .orElse(0)
                         / 1e9);
         addQueue("requests", () -> sources.backlogDelayNanos().getAsLong() / 1e9);
+        parserWaitSampledAtNanos = nanoClock.getAsLong();
+        addQueue(
+                "bodies", () -> sampleBodyDelaySeconds(sources.parserWaitNanos().getAsLong()));
         addQueue("connections", () -> sources.hasConnectionBacklog().getAsBoolean() ? CONNECTION_BACKLOG_SECONDS : 0);
     }
 
@@ -104,6 +115,16 @@ final class QueueMonitor {
         Map<String, DoubleSupplier> delays = new LinkedHashMap<>();
         queues.forEach((name, queue) -> delays.put(name, queue.filter()::getDelaySeconds));
         return delays;
+    }
+
+    /** The growth of the summed waits per unit of time is the mean number of queries that wait. */
+    private double sampleBodyDelaySeconds(long newWaitNanos) {
+        long nowNanos = nanoClock.getAsLong();
+        double waitingCount =
+                (double) (newWaitNanos - parserWaitNanos) / (double) Math.max(1, nowNanos - parserWaitSampledAtNanos);
+        parserWaitNanos = newWaitNanos;
+        parserWaitSampledAtNanos = nowNanos;
+        return SECONDS_PER_QUERY_AWAITING_PARSER * waitingCount / queryLoops.size();
     }
 
     private ExecutorProbe createProbe(Executor executor) {

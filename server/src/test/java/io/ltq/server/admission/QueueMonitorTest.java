@@ -37,6 +37,7 @@ class QueueMonitorTest {
             Stream.generate(ManualLoop::new).limit(4).toList();
     private long nowNanos;
     private final ManualLoop parsers = new ManualLoop();
+    private long parserWaitNanos;
     private boolean hasConnectionBacklog;
     private final QueueMonitor monitor = new QueueMonitor(
             new LoadSources(
@@ -44,6 +45,7 @@ class QueueMonitorTest {
                     Map.of("parsers", List.of(parsers)),
                     Map::of,
                     () -> 0,
+                    () -> parserWaitNanos,
                     () -> hasConnectionBacklog,
                     () -> 0,
                     () -> 0),
@@ -84,6 +86,23 @@ class QueueMonitorTest {
         IntStream.range(0, 8).forEach(sample -> monitor.sampleQueues(0.1));
 
         assertThat(monitor.sampleQueues(0.1)).isGreaterThan(AdmissionPolicy.MAX_DELAY_SECONDS);
+    }
+
+    @Test
+    void reportsBodiesThatWaitForAThreadAlthoughNoProbeWaits() {
+        assertThat(sampleWithQueriesAwaitingParser(loops.size())).isLessThan(WorkWindow.TARGET_DELAY_SECONDS);
+        assertThat(sampleWithQueriesAwaitingParser(3 * loops.size())).isGreaterThan(WorkWindow.TARGET_DELAY_SECONDS);
+        assertThat(sampleWithQueriesAwaitingParser(0)).isZero();
+    }
+
+    private double sampleWithQueriesAwaitingParser(int queryCount) {
+        double delaySeconds = 0;
+        for (int sample = 0; sample < 10; sample++) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+            parserWaitNanos += queryCount * TimeUnit.MILLISECONDS.toNanos(100);
+            delaySeconds = monitor.sampleQueues(0.1);
+        }
+        return delaySeconds;
     }
 
     private void probeAllAndStall(ManualLoop stalled, int stallMillis) {

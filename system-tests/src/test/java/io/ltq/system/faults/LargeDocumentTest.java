@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.Completeness;
+import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
@@ -22,7 +24,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeDocumentTest {
     private static final String JSON_LD = "application/ld+json";
     private static final String NAMES_QUERY = "SELECT ?name { ?s <urn:name> ?name }";
+    private static final int OFFERED_QUERY_COUNT = 200;
     private static final ExecutorService POD_THREADS = Executors.newCachedThreadPool();
 
     private static HttpServer pods;
@@ -102,6 +107,44 @@ class LargeDocumentTest {
         assertComplete(runQuery(publishCopies(250, "text/turtle", turtle)), 250);
     }
 
+    /** Twenty queries a second each read 60 MB of JSON-LD with a remote context, which the query's own thread parses. */
+    @Test
+    void refusesNewQueriesAndCompletesTheAcceptedOnesWhenBodiesWaitForThreads() throws IOException {
+        int chainCount = 1_000;
+        String directory = getOrigin() + "/" + UUID.randomUUID();
+        String context = publishCopies(1, JSON_LD, "{\"@context\": {\"@vocab\": \"urn:\"}}")
+                .get(0);
+        // Every URL with this prefix has the same body, which links to the next document of its pod.
+        publishBody(URI.create(directory).getPath(), JSON_LD, createLinkingJsonLd(context));
+
+        List<QueryRecord> records = Threads.runConcurrently(OFFERED_QUERY_COUNT, queryIndex -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50L * queryIndex));
+            String values = IntStream.range(0, chainCount)
+                    .mapToObj(index -> "<%s-%d-%d/>".formatted(directory, queryIndex, index))
+                    .collect(Collectors.joining(" "));
+            return submitQuery(UserQuery.newRequestBuilder("SELECT (COUNT(*) AS ?count) { VALUES ?s { " + values
+                            + " } ?s <urn:next>/<urn:next>/<urn:name> ?name }")
+                    .setTimeoutMs(5_000)
+                    .build());
+        });
+
+        assertThat(records).anyMatch(QueryRecord::wasRefusedAsBusy);
+        assertThat(records)
+                .filteredOn(record -> !record.wasRefusedAsBusy())
+                .isNotEmpty()
+                .allSatisfy(record -> {
+                    assertComplete(record, 1);
+                    assertThat(PromiseAssertions.getEnd(record).counts()).containsEntry(Outcome.READ, 3 * chainCount);
+                });
+    }
+
+    private static String createLinkingJsonLd(String contextUrl) {
+        return createJsonLd(200)
+                .replace(
+                        "{\"@vocab\": \"urn:\"}",
+                        "\"" + contextUrl + "\", \"@id\": \"\", \"next\": {\"@id\": \"next/\"}");
+    }
+
     /** Returns a document with one name and about 100 bytes per item. */
     private static String createJsonLd(int itemCount) {
         return IntStream.range(0, itemCount)
@@ -124,31 +167,37 @@ class LargeDocumentTest {
                 .setTimeoutMs(60_000)
                 .build();
         return await().atMost(Conditions.TIMEOUT)
-                .until(
-                        () -> Deployment.recordQuery(
-                                cluster.createClient(), PodContent.ANONYMOUS, request, event -> {}),
-                        record -> !record.wasRefusedAsBusy());
+                .until(() -> submitQuery(request), record -> !record.wasRefusedAsBusy());
+    }
+
+    private static QueryRecord submitQuery(QueryRequest request) {
+        return Deployment.recordQuery(cluster.createClient(), PodContent.ANONYMOUS, request, event -> {});
     }
 
     /** Serves {@code text} from {@code count} new pods, and returns the URLs. */
     private static List<String> publishCopies(int count, String contentType, String text) throws IOException {
+        String prefix = "/" + UUID.randomUUID();
+        publishBody(prefix, contentType, text);
+        return IntStream.range(0, count)
+                .mapToObj(index -> getOrigin() + prefix + "-" + index + "/document")
+                .toList();
+    }
+
+    /** Serves {@code text} at every path that starts with {@code pathPrefix}. */
+    private static void publishBody(String pathPrefix, String contentType, String text) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {
             output.write(text.getBytes(UTF_8));
         }
         byte[] body = compressed.toByteArray();
-        List<String> paths = IntStream.range(0, count)
-                .mapToObj(index -> "/" + UUID.randomUUID() + "/document")
-                .toList();
-        paths.forEach(path -> pods.createContext(path, exchange -> {
+        pods.createContext(pathPrefix, exchange -> {
             try (exchange) {
                 exchange.getResponseHeaders().add("Content-Type", contentType);
                 exchange.getResponseHeaders().add("Content-Encoding", "gzip");
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);
             }
-        }));
-        return paths.stream().map(path -> getOrigin() + path).toList();
+        });
     }
 
     private static String getOrigin() {

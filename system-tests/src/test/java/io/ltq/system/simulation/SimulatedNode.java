@@ -108,6 +108,7 @@ final class SimulatedNode {
                 Map.of("network_loops", ImmutableList.copyOf(networkLoops)),
                 fetcher::getPeerLoads,
                 podFetcher::getBacklogDelayNanos,
+                engine.getStatistics()::getParserWaitNanos,
                 podFetcher::hasWidespreadBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the bodies that wait on one node for a parser or a context. A body's size is unknown when it is requested, so
- * backpressure has two stages: a query that holds a quarter of the budget sends no requests, and a body that arrives
- * beyond half of it, or beyond the whole for the node, is dropped and requested once more after its space is reserved.
+ * backpressure has two stages: a query that holds or expects a quarter of the budget sends no requests, and a body that
+ * arrives beyond half of it, or beyond the whole for the node, is dropped and requested once more after its space is
+ * reserved.
  *
  * <p>Invariant: the held and reserved bytes exceed the budget only by a single body, or by the growth of one that was
  * requested again. An array that several queries hold counts once. Thread-safe: all state is guarded by this object.
@@ -82,6 +83,7 @@ public final class BodyBudget {
         private final Queue<Waiter> waiters = new ArrayDeque<>();
         private final WaitTimer waitTimer = new WaitTimer(timeSource);
         private volatile long chargedBytes;
+        private volatile boolean hasHolds;
         private boolean isClosed;
 
         /** Holds {@code body} if it fits, or if the request already has a hold or a reservation. */
@@ -121,12 +123,17 @@ public final class BodyBudget {
             }
         }
 
+        boolean hasHolds() {
+            return hasHolds;
+        }
+
         long getChargedBytes() {
             return chargedBytes;
         }
 
-        boolean isBacklogged() {
-            return chargedBytes > maxBytes / BACKLOG_DIVISOR;
+        /** {@code expectedBytes} is the size of the responses that the query has requested and not yet read. */
+        boolean isBacklogged(long expectedBytes) {
+            return chargedBytes + expectedBytes > maxBytes / BACKLOG_DIVISOR;
         }
 
         /** Returns for how long the query has waited for space while it held none itself. */
@@ -173,11 +180,12 @@ public final class BodyBudget {
         @SuppressWarnings("NonAtomicVolatileUpdate") // Writers hold the budget's lock.
         private void addCharge(int byteCount) {
             chargedBytes += byteCount;
+            hasHolds = !holds.isEmpty();
             updateWaitTimer();
         }
 
         private void updateWaitTimer() {
-            waitTimer.setWaiting(!waiters.isEmpty() && holds.isEmpty());
+            waitTimer.setWaitShare(!waiters.isEmpty() && holds.isEmpty() ? 1 : 0);
         }
     }
 }

@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
  * that exceeds that thread's budget, is indexed in the {@link ParserPool}. Either is repeated when a JSON-LD context that
  * it lacked has arrived.
  *
- * <p>Invariant: a body that outlives {@link #loadBody} is held in the {@link BodyBudget}. Confined to the query's thread.
+ * <p>Invariant: each body arrives held in the {@link BodyBudget}, and is released once it is parsed or has failed. Confined to the query's thread.
  */
 final class BodyLoader {
     private static final int MAX_CONTEXTS_PER_DOCUMENT = 16;
@@ -73,8 +73,11 @@ final class BodyLoader {
     }
 
     void recordDelays(DelayAccount account) {
-        account.recordTotal(poolClient, QueryDelay.Cause.PARSERS, poolClient.getWaitNanos());
         account.recordTotal(indexReader, QueryDelay.Cause.MEMORY, indexReader.getPermitWaitNanos());
+    }
+
+    long getPoolWaitNanos() {
+        return poolClient.getWaitNanos();
     }
 
     long takeParserCpuNanos() {
@@ -103,7 +106,7 @@ final class BodyLoader {
             requester.releaseBody(body.documentIndex());
         } else if (!(result instanceof ParseResult.OverBudget)) {
             handleFailure(body, result);
-        } else if (requester.holdOrRefetch(body.documentIndex(), body.source().body())) {
+        } else {
             CompletableFuture<SharedIndex> index = poolClient.submitJob(createJob(body));
             // An exception is the engine's, not the pod's: join() rethrows it on the query's thread and fails the
             // query.
@@ -146,13 +149,8 @@ final class BodyLoader {
             String cause = "the document has reached its limit of " + MAX_CONTEXTS_PER_DOCUMENT + " contexts";
             acceptContext(body, needed, Optional.of(cause));
         } else {
-            CompletableFuture<Optional<String>> failure = contexts.loadContext(needed.url());
-            if (failure.isDone() && failure.join().isPresent()) {
-                acceptContext(body, needed, failure.join());
-            } else if (requester.holdOrRefetch(
-                    body.documentIndex(), body.source().body())) {
-                failure.thenAccept(cause -> queryThread.execute(() -> acceptContext(body, needed, cause)));
-            }
+            contexts.loadContext(needed.url())
+                    .thenAccept(cause -> queryThread.execute(() -> acceptContext(body, needed, cause)));
         }
     }
 

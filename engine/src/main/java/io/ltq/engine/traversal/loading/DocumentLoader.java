@@ -114,9 +114,18 @@ public final class DocumentLoader {
         return requester.getUrlTerm(documentIndex) != TermDictionary.NONE;
     }
 
-    /** Returns whether so many bodies wait for a parser that no request should be sent. A later task changes that. */
+    /** Returns whether so many bodies wait for a parser, or are about to, that no request should be sent. A later task changes that. */
     public boolean isBacklogged() {
         return requester.isBacklogged();
+    }
+
+    public boolean hasUnparsedBodies() {
+        return requester.hasUnparsedBodies();
+    }
+
+    /** Returns the time that the query has lost to other queries in the parser pool. */
+    public long getPoolWaitNanos() {
+        return bodyLoader.getPoolWaitNanos();
     }
 
     public boolean hasWork() {

@@ -106,9 +106,9 @@ final class IndexedDocumentReader {
 
     private CompletableFuture<Void> requestPermit() {
         if (permitRequest == null) {
-            permitWait.setWaiting(true);
+            permitWait.setWaitShare(1);
             permitRequest = resources.permits().requestPermit();
-            permitRequest.thenRun(() -> permitWait.setWaiting(false));
+            permitRequest.thenRun(() -> permitWait.setWaitShare(0));
         }
         return permitRequest;
     }

@@ -53,6 +53,7 @@ public final class ParserPool {
 
     private final Executor executor;
     private final int threadCount;
+    private final int maxTasksPerClient;
     private final long maxDocumentBytes;
     private final DocumentIndexCache indexes;
     private final TimeSource timeSource;
@@ -70,6 +71,7 @@ public final class ParserPool {
             Executor executor, int threadCount, long maxDocumentBytes, long cacheBytes, TimeSource timeSource) {
         this.executor = executor;
         this.threadCount = threadCount;
+        maxTasksPerClient = Math.max(1, threadCount - 1);
         this.maxDocumentBytes = maxDocumentBytes;
         this.timeSource = timeSource;
         indexes = new DocumentIndexCache(cacheBytes, timeSource::getNanos);
@@ -78,14 +80,6 @@ public final class ParserPool {
     /** Returns the CPU time of all tasks that have ended. */
     public long getCpuNanos() {
         return cpuNanos.get();
-    }
-
-    /** Returns the longest time for which a query has now been waiting for other queries' tasks, or 0. */
-    public synchronized long getQueueDelayNanos() {
-        return waitingClients.stream()
-                .mapToLong(client -> client.waitTimer.getCurrentNanos())
-                .max()
-                .orElse(0);
     }
 
     Client openClient() {
@@ -227,7 +221,7 @@ public final class ParserPool {
             return unreportedCpuNanos.get() == 0 ? 0 : unreportedCpuNanos.getAndSet(0);
         }
 
-        /** Returns for how long a task of this query could have run, and none did. */
+        /** Returns the time that this query has lost because other queries had threads that it could have used. */
         long getWaitNanos() {
             return waitTimer.getTotalNanos();
         }
@@ -276,8 +270,7 @@ public final class ParserPool {
         }
 
         private boolean mayStartTask() {
-            return runningTaskCount < Math.max(1, threadCount - 1)
-                    && heldBytes <= maxDocumentBytes / UNREAD_INDEX_DIVISOR;
+            return runningTaskCount < maxTasksPerClient && heldBytes <= maxDocumentBytes / UNREAD_INDEX_DIVISOR;
         }
 
         private void updateWaiting() {
@@ -286,7 +279,14 @@ public final class ParserPool {
             } else {
                 waitingClients.add(this);
             }
-            waitTimer.setWaiting(!tasks.isEmpty() && runningTaskCount == 0 && mayStartTask());
+            waitTimer.setWaitShare(tasks.isEmpty() || !mayStartTask() ? 0 : computeWaitShare());
+        }
+
+        /** Requires a task that may start. One that only this query's own tasks keep from starting is no wait. */
+        private double computeWaitShare() {
+            int usableCount = Math.min(maxTasksPerClient, runningTaskCount + tasks.size());
+            int lostCount = Math.min(usableCount, runningCount) - runningTaskCount;
+            return runningTaskCount == 0 ? 1 : (double) lostCount / usableCount;
         }
     }
 }

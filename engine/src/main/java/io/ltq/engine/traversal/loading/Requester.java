@@ -4,7 +4,6 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.QueryDelay;
-import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchContext;
@@ -28,6 +27,11 @@ final class Requester {
     /** Marks the id of a background request, so that any thread can choose the queue for its result. */
     private static final int BACKGROUND_ID_OFFSET = 1 << 30;
 
+    /** With this bound, and as many empty responses assumed at the start, one large seed holds back no request. */
+    private static final int MAX_SAMPLED_RESPONSE_BYTES = 64 * 1024;
+
+    private static final int ASSUMED_EMPTY_RESPONSE_COUNT = 16;
+
     private static final int NOT_ACCEPTABLE_STATUS = 406;
     private static final int SERVER_ERROR_STATUS = 500;
     private static final Pattern CONVERTED_FILE = Pattern.compile("\\.(x?html?|n3)$");
@@ -44,6 +48,9 @@ final class Requester {
     private final IntSet anyRepresentationIds = new IntOpenHashSet();
     private final IntSet reservedIds = new IntOpenHashSet();
     private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
+    private int requestCount;
+    private int responseCount;
+    private long sampledResponseBytes;
 
     /** Opens a fetch session. {@code wakeUpAction} runs, on any thread, when one of the queues becomes non-empty. */
     Requester(LoaderResources resources, FetchContext fetchContext, TermDictionary dictionary, Runnable wakeUpAction) {
@@ -85,6 +92,7 @@ final class Requester {
     void requestDocument(int documentIndex, int urlTerm, FetchPriority priority) {
         urlTermsByDocumentIndex = IntArrays.grow(urlTermsByDocumentIndex, documentIndex + 1);
         urlTermsByDocumentIndex[documentIndex] = urlTerm;
+        requestCount++;
         int requestId = priority == FetchPriority.BACKGROUND ? BACKGROUND_ID_OFFSET + documentIndex : documentIndex;
         session.requestDocument(requestId, decodeUrl(documentIndex), priority);
     }
@@ -110,11 +118,15 @@ final class Requester {
             repeatRequest(requestId);
             return false;
         }
+        responseCount++;
+        if (result instanceof FetchResult.Fetched fetched) {
+            sampledResponseBytes += Math.min(fetched.body().length, MAX_SAMPLED_RESPONSE_BYTES);
+        }
         return true;
     }
 
-    /** Returns whether the caller may keep {@code body} until {@link #releaseBody}. If not, it will arrive again. Thread-safe. */
-    boolean holdOrRefetch(int requestId, byte[] body) {
+    /** Returns whether {@code body} is held until {@link #releaseBody}. If not, it will arrive again. Thread-safe. */
+    private boolean holdOrRefetch(int requestId, byte[] body) {
         if (bodies.tryHoldBody(requestId, body)) {
             return true;
         }
@@ -132,8 +144,14 @@ final class Requester {
         bodies.releaseRequest(requestId);
     }
 
+    /** Expects the unread responses to have the mean size of the earlier ones. */
     boolean isBacklogged() {
-        return bodies.isBacklogged();
+        return bodies.isBacklogged(
+                sampledResponseBytes / (responseCount + ASSUMED_EMPTY_RESPONSE_COUNT) * (requestCount - responseCount));
+    }
+
+    boolean hasUnparsedBodies() {
+        return bodies.hasHolds();
     }
 
     void recordDelays(DelayAccount account) {
@@ -157,7 +175,7 @@ final class Requester {
         session.close();
     }
 
-    /** Runs on any thread. A large body is charged here, because it may wait in its queue. */
+    /** Runs on any thread. A body is charged here, because it may wait in its queue. */
     private void receiveResult(int taggedId, FetchResult result) {
         boolean isBackground = taggedId >= BACKGROUND_ID_OFFSET;
         int requestId = isBackground ? taggedId - BACKGROUND_ID_OFFSET : taggedId;
@@ -165,7 +183,6 @@ final class Requester {
             // Bodies that wait for a context may fill the budget, so the context must not wait for them.
             foregroundResults.onResult(requestId, ContextLoader.limitSize(result));
         } else if (!(result instanceof FetchResult.Fetched fetched)
-                || fetched.body().length < IndexedDocument.MIN_BODY_BYTES
                 || fetched.projection() != null
                 || holdOrRefetch(requestId, fetched.body())) {
             (isBackground ? backgroundResults : foregroundResults).onResult(requestId, result);

@@ -5,7 +5,7 @@ import io.ltq.engine.spi.TimeSource;
 /** Sums the intervals in which a query waits for a resource that other queries hold. Thread-safe. */
 final class WaitTimer {
     private final TimeSource timeSource;
-    private boolean isWaiting;
+    private double waitShare;
     private long waitStartNanos;
     private long completedNanos;
 
@@ -13,21 +13,19 @@ final class WaitTimer {
         this.timeSource = timeSource;
     }
 
-    synchronized void setWaiting(boolean shouldWait) {
-        if (shouldWait != isWaiting) {
+    /** From now on, counts {@code newWaitShare} of the time: 1 while the query has none of the resource, 0 with all it can use. */
+    synchronized void setWaitShare(double newWaitShare) {
+        if (newWaitShare != waitShare) {
             completedNanos = getTotalNanos();
             waitStartNanos = timeSource.getNanos();
-            isWaiting = shouldWait;
+            waitShare = newWaitShare;
         }
-    }
-
-    /** Returns the length of the wait in progress, or 0. */
-    synchronized long getCurrentNanos() {
-        return isWaiting ? timeSource.getNanos() - waitStartNanos : 0;
     }
 
     /** Returns the sum of all waits, including one in progress. */
     synchronized long getTotalNanos() {
-        return completedNanos + getCurrentNanos();
+        return waitShare == 0
+                ? completedNanos
+                : completedNanos + Math.round(waitShare * (double) (timeSource.getNanos() - waitStartNanos));
     }
 }

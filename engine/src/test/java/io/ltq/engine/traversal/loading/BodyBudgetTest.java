@@ -18,9 +18,10 @@ class BodyBudgetTest {
     @Test
     void leavesHalfForOtherQueries() {
         assertThat(first.tryHoldBody(0, new byte[20])).isTrue();
-        assertThat(first.isBacklogged()).isFalse();
+        assertThat(first.isBacklogged(0)).isFalse();
+        assertThat(first.isBacklogged(10)).isTrue();
         assertThat(first.tryHoldBody(1, new byte[30])).isTrue();
-        assertThat(first.isBacklogged()).isTrue();
+        assertThat(first.isBacklogged(0)).isTrue();
         assertThat(first.tryHoldBody(2, new byte[1])).isFalse();
         assertThat(second.tryHoldBody(0, new byte[50])).isTrue();
         assertThat(third.tryHoldBody(0, new byte[1])).isFalse();

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.Reason;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchResult;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs queries over documents that need contexts, a second request or the parser pool. */
@@ -154,6 +157,75 @@ class DocumentLoadingTest {
         query.cancelQuery();
 
         assertThat(Simulation.getEnd(awaitEnd(query)).reasons()).isEqualTo(Map.of(Reason.CANCELLED, 300));
+    }
+
+    @Test
+    void extendsTheDeadlineWhileBodiesWaitForTheQuerysThread() {
+        linkMembers(200);
+        web.putResponse("context#context", createJsonLd(NAME_CONTEXT));
+        web.setGenerator(path -> createLinkingJsonLd(path + "-next"));
+        QueryHandle query = simulation.startQuery(
+                Simulation.createRequest("SELECT ?name { <a> :p/:p/:p/:name ?name }")
+                        .setTimeoutMs(2_000),
+                simulation.createLog());
+
+        occupyThreadBetweenSlices(100);
+
+        assertThat(Simulation.getEnd(awaitEnd(query)).reasons()).isEmpty();
+        assertThat(query.getRowCount()).isEqualTo(200);
+        assertThat(query.getDelay().msByCause().get(QueryDelay.Cause.PARSERS))
+                .isGreaterThan(2_000)
+                .isEqualTo(simulation.getEngine().getStatistics().getParserWaitNanos() / 1_000_000);
+    }
+
+    @Test
+    void chargesSmallBodiesThatWaitForTheQuerysThread() {
+        linkMembers(2_000);
+        web.putResponse("context#context", createJsonLd(NAME_CONTEXT));
+        web.setGenerator(path -> createLinkingJsonLd("a"));
+        QueryHandle query = simulation.startQuery(Simulation.createRequest(NAMES_QUERY), simulation.createLog());
+        simulation.getScheduler().runUntil(() -> web.getRequestedPaths().size() > 2_000);
+
+        web.setThrottle(urlCount -> 1_000_000);
+        simulation.getScheduler().advanceMillis(100);
+        assertThat(simulation.getEngine().getStatistics().getUnparsedBytes())
+                .isBetween(MAX_QUERY_BYTES / 4L, MAX_QUERY_BYTES / 3L);
+        web.setThrottle(urlCount -> 0);
+
+        assertThat(awaitEnd(query).getRowCount()).isEqualTo(2_000);
+    }
+
+    /** The second level has twice the size of the whole budget, and its responses would arrive together. */
+    @Test
+    void requestsNoMoreBodiesThanItExpectsToFit() {
+        linkMembers(100);
+        web.putResponse("context#context", createJsonLd(NAME_CONTEXT));
+        web.setGenerator(path -> createLinkingJsonLd(
+                IntStream.range(0, 20).mapToObj(index -> path + "-" + index).toArray(String[]::new)));
+
+        QueryHandle query = awaitEnd(simulation.startQuery(
+                Simulation.createRequest("SELECT ?name { <a> :p/:p/:name ?name }"), simulation.createLog()));
+
+        assertThat(query.getRowCount()).isEqualTo(2_000);
+        assertThat(web.getRequestedPaths()).doesNotHaveDuplicates();
+    }
+
+    /** Stands for other queries, whose slices take {@code millis} in each round of the thread. */
+    private void occupyThreadBetweenSlices(int millis) {
+        SimulatedScheduler scheduler = simulation.getScheduler();
+        scheduler.execute(() -> {
+            scheduler.schedulePause(0, millis);
+            scheduler.getNanos();
+            occupyThreadBetweenSlices(millis);
+        });
+    }
+
+    /** Returns a document of 20 KB that has a remote context, a name and links to {@code targetPaths}. */
+    private static FetchResult createLinkingJsonLd(String... targetPaths) {
+        return createJsonLd(Stream.of(targetPaths)
+                        .map(path -> "{'@id': '" + path + "'}")
+                        .collect(joining(",", "{'@context': 'context', '@id': '', 'name': 'N', 'urn:ex:p': [", "]}"))
+                + " ".repeat(20_000));
     }
 
     private void linkMembers(int count) {

@@ -53,7 +53,7 @@ class ParserPoolTest {
                 .toList();
         CompletableFuture<SharedIndex> otherIndex = other.submitJob(createJob(10, SMALL_TEXT, null));
         clock.advanceMillis(7);
-        assertThat(pool.getQueueDelayNanos()).isEqualTo(7_000_000);
+        assertThat(other.getWaitNanos()).isEqualTo(7_000_000);
 
         while (!otherIndex.isDone()) {
             startedTasks.remove().run();
@@ -62,6 +62,20 @@ class ParserPoolTest {
         assertThat(busyIndexes).filteredOn(CompletableFuture::isDone).hasSize(2);
         assertThat(other.getWaitNanos()).isEqualTo(7_000_000);
         assertThat(busy.getWaitNanos()).isZero();
+    }
+
+    @Test
+    void reportsTheShareOfItsThreadsThatAQueryLosesToOthers() {
+        ParserPool.Client first = pool.openClient();
+        ParserPool.Client second = pool.openClient();
+        for (int index = 0; index < 20; index++) {
+            assertThat((index < 10 ? first : second).submitJob(createJob(index, SMALL_TEXT, null)))
+                    .isNotDone();
+        }
+        clock.advanceMillis(9);
+
+        assertThat(first.getWaitNanos()).as("3 of 3 threads").isZero();
+        assertThat(second.getWaitNanos()).as("1 of 3 threads").isEqualTo(6_000_000);
     }
 
     @Test
