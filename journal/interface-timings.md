@@ -160,3 +160,16 @@ RDF/XML was written twice, to refuse an invalid predicate before the first byte.
 Afterwards b43f831 took 1.63, 3.39 and 2.75 s against 1.27, 1.80 and 1.97. The host was contended in its last two runs and in the last of
 f72c94a, so only one pair shows the gain.
 The hub's cases run in the listed order: f72c94a's cluster gets faster with each, and c1a6b36's does not. The cause is not established.
+
+## A streaming RDF/XML writer
+
+The regression remained: the check for characters decoded every row a second time, on top of Jena's graph and writer. `RdfXmlWriter` now writes each row as it is read.
+Elapsed seconds for 200,000 triples through `/sparql`: the last four of nine alternating runs on JDK 25, one node each, on six cores of a busy machine.
+
+| Version | Elapsed | Response |
+| --- | --- | --- |
+| f72c94a | 1.94, 2.08, 1.69, 1.76 | 13.9 MB |
+| With the checks, on Jena's writer | 2.85, 2.70, 2.70, 2.72 | 13.9 MB |
+| Own writer (kept) | 0.95, 1.03, 0.94, 1.00 | 19.1 MB |
+
+The response grows because each property declares its namespace. Declaring them at the root would need a table, and parsers limit an element's attributes.

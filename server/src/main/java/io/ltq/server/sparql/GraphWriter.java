@@ -5,9 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
-import io.ltq.api.LtqException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -15,67 +13,26 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
-import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.rdf.model.impl.Util;
 import org.apache.jena.riot.Lang;
-import org.apache.jena.riot.RDFFormat;
-import org.apache.jena.riot.RDFWriter;
-import org.apache.jena.riot.SysRIOT;
 import org.apache.jena.riot.system.StreamRDF;
 import org.apache.jena.riot.system.StreamRDFWriter;
-import org.apache.jena.shared.InvalidPropertyURIException;
-import org.apache.jena.sparql.graph.GraphFactory;
 
-/** Serializes the triples of a CONSTRUCT or DESCRIBE in linear time, with every term from a pod escaped. */
+/** Serializes the triples of a CONSTRUCT or DESCRIBE, except as RDF/XML, in linear time and with every term from a pod escaped. */
 final class GraphWriter {
-    /** By default Jena copies an {@code rdf:XMLLiteral} unescaped, with which a pod could add triples. */
-    private static final Map<String, Object> RDF_XML_PROPERTIES =
-            Map.of("blockRules", "parseTypeLiteralPropertyElt", "allowBadURIs", "true", "relativeURIs", "");
-
     private GraphWriter() {}
 
     static void writeGraph(Stream<Triple> triples, Lang language, OutputStream output) {
         if (language.equals(Lang.JSONLD)) {
             writeJsonLd(triples, output);
-        } else if (language.equals(Lang.RDFXML)) {
-            writeRdfXml(triples, output);
         } else {
             StreamRDF writer = StreamRDFWriter.getWriterStream(output, language);
             writer.start();
             triples.forEach(writer::triple);
             writer.finish();
         }
-    }
-
-    private static void writeRdfXml(Stream<Triple> triples, OutputStream output) {
-        Graph graph = GraphFactory.createDefaultGraph();
-        Graph predicates = GraphFactory.createDefaultGraph();
-        Node placeholder = NodeFactory.createBlankNode();
-        triples.forEach(triple -> {
-            graph.add(triple);
-            predicates.add(placeholder, triple.getPredicate(), placeholder);
-        });
-        try {
-            // Jena rejects a predicate only when it gets there, by which time a response would have begun.
-            writePlainRdfXml(predicates, OutputStream.nullOutputStream());
-        } catch (InvalidPropertyURIException e) {
-            throw new LtqException(
-                    ErrorCode.NOT_ACCEPTABLE,
-                    "RDF/XML cannot represent the predicate " + e.getMessage() + "; request another format",
-                    e);
-        }
-        writePlainRdfXml(graph, output);
-    }
-
-    /** Writes the plain form, because the abbreviated one nests linked resources until the stack overflows. */
-    private static void writePlainRdfXml(Graph graph, OutputStream output) {
-        RDFWriter.source(graph)
-                .format(RDFFormat.RDFXML_PLAIN)
-                .set(SysRIOT.sysRdfWriterProperties, RDF_XML_PROPERTIES)
-                .output(output);
     }
 
     /** Writes one node object per subject. Jena's writer takes quadratic time in the number of a property's values. */

@@ -27,7 +27,7 @@ import org.apache.jena.sparql.resultset.ResultsWriter;
 
 /** Serializes the rows of a query in the standard formats. */
 public final class ResultWriter {
-    /** Graph writers buffer triples, and each decoded row has its own copy of a term that the query stores once. */
+    /** The JSON-LD writer buffers triples, and each decoded row has its own copy of a term that the query stores once. */
     private static final Interner<Node> NODES = Interners.newWeakInterner();
 
     /** The stored form, the decoded form and a writer's escaped copies. */
@@ -39,8 +39,7 @@ public final class ResultWriter {
 
     /** Estimates the heap that a query of {@code queryBytes} and the writer of its rows hold together. */
     static long estimateMemory(long queryBytes, int rowCount, Lang language) {
-        boolean buffersGraph = language.equals(Lang.JSONLD) || language.equals(Lang.RDFXML);
-        return COPIES_PER_TERM * queryBytes + (buffersGraph ? BYTES_PER_BUFFERED_TRIPLE * rowCount : 0);
+        return COPIES_PER_TERM * queryBytes + (language.equals(Lang.JSONLD) ? BYTES_PER_BUFFERED_TRIPLE * rowCount : 0);
     }
 
     /**
@@ -56,8 +55,10 @@ public final class ResultWriter {
             Supplier<Stream<Map<String, RdfTerm>>> rows,
             Lang language,
             OutputStream output) {
-        if (language.equals(ResultSetLang.RS_XML) || language.equals(Lang.RDFXML)) {
+        if (language.equals(ResultSetLang.RS_XML)) {
             rows.get().forEach(XmlCharacters::requireRepresentable);
+        } else if (language.equals(Lang.RDFXML)) {
+            rows.get().forEach(RdfXmlWriter::requireRepresentable);
         }
         writeRows(
                 accepted,
@@ -75,7 +76,13 @@ public final class ResultWriter {
                         .build()
                         .write(output, rows.findAny().isPresent());
             case SELECT -> writeTable(accepted.variables(), rows, language, output);
-            case CONSTRUCT, DESCRIBE -> GraphWriter.writeGraph(rows.map(ResultWriter::toTriple), language, output);
+            case CONSTRUCT, DESCRIBE -> {
+                if (language.equals(Lang.RDFXML)) {
+                    RdfXmlWriter.writeGraph(rows.iterator(), output);
+                } else {
+                    GraphWriter.writeGraph(rows.map(ResultWriter::toTriple), language, output);
+                }
+            }
         }
     }
 

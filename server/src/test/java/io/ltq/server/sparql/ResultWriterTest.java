@@ -162,6 +162,29 @@ class ResultWriterTest {
     }
 
     @Test
+    void preservesPredicatesAndBlankNodesInRdfXml() {
+        List<String> iris = List.of(
+                RDF.uri + "type",
+                RDF.uri + "_1",
+                "https://pod.example/?a&b=c",
+                "https://pod.example/1a-b.c",
+                "https://pod.example/%C3%A9t\u00E9",
+                "https://pod.example/xmlns",
+                "urn:a:b");
+        List<RdfTerm> nodes =
+                Stream.of("0", "a:b", "a b").map(RdfTerm::ofBlankNode).toList();
+
+        Graph graph = writeAndParseGraph(
+                ResultFormat.RDF_XML,
+                iris.stream().flatMap(iri -> nodes.stream().map(node -> createRow(node, RdfTerm.ofIri(iri), node))));
+
+        assertThat(graph.stream())
+                .hasSize(iris.size() * nodes.size())
+                .allMatch(triple -> triple.getSubject().equals(triple.getObject()));
+        assertThat(graph.stream().map(triple -> triple.getPredicate().getURI())).hasSameElementsAs(iris);
+    }
+
+    @Test
     void marksPartialJsonLdWithoutAddingTriple() throws IOException {
         JsonNode body = Json.MAPPER.readTree(writeRows(QueryForm.CONSTRUCT, ResultFormat.JSON_LD, Stream.empty()));
         assertThat(body.at("/@context/ltqStatus").asText()).isEqualTo("ltq:partial");
@@ -170,7 +193,8 @@ class ResultWriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"https://pod.example/1", RDF.uri + "li", RDF.uri + "about"})
+    @ValueSource(
+            strings = {"https://pod.example/1", RDF.uri + "li", RDF.uri + "about", "http://www.w3.org/2000/xmlns/a"})
     void refusesPredicateThatRdfXmlCannotRepresent(String iri) {
         RdfTerm predicate = RdfTerm.ofIri(iri);
         assertRefusedWithoutOutput(
