@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares {@code demand} with {@code query} on the simulator's healthy worlds, on a simulated clock. */
 class DemandWorkloadTest {
@@ -45,15 +45,15 @@ class DemandWorkloadTest {
 
     /** It reads several times the posts that {@code query} does within the budget, and holds back their likes. */
     @ParameterizedTest
-    @ValueSource(ints = {QueryRequest.DEFAULT_MAX_DOCUMENTS, 80_000})
+    @CsvSource({"50000, 10000,", "50000, 120000, sn:followList", "80000, 120000, sn:followList"})
     @Tag("slow")
-    void hubFitsDefaultMemoryLimit(int maxDocuments) {
+    void hubFitsDefaultMemoryLimit(int maxDocuments, int timeoutMs, String required) {
         World world = createWorld(WorldSettings.of(Variant.HEALTHY, Variant.HUB));
         WorkloadQuery query = new Workload(world).sampleQuery(QueryShape.HUB, new Random(1), 0);
         QueryRequest.Builder request = createRequest(query, Reachability.Rule.DEMAND)
-                .setRequired("sn:followList")
+                .setRequired(required)
                 .setMaxDocuments(maxDocuments)
-                .setTimeoutMs(120_000);
+                .setTimeoutMs(timeoutMs);
 
         QueryEvent.End end = Simulation.getEnd(runQuery(world, query, request).query());
 
