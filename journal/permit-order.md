@@ -38,7 +38,20 @@ an outage or none, and a visit of 3, 7 or 12 documents at each of three prioriti
 | Also: lanes outlive the pod's queue | 15 |
 
 `WorkloadModel` (40 queries/s, 60 s, one run each) is unaffected: the p99 ratio is 1.47 for 90% of the rows before and after, and 1.53 and 1.55 for the end.
-The test was right and is unchanged. All 15 visits have 12 documents, which is about a fifth of the pod's capacity within the deadline.
+
+`PartitionTest` still failed twice in two runs, and passed once at f72c94a. The model had let the readers run for 10 s first, but a new owner has no lanes.
+A trace showed the rest: one burst made two reviews shed, which counted as a sustained excess, and a visit of five documents at position 20
+was skipped with 7 s to spare. The model now starts the visit 1 to 13 s after four or five readers:
+
+| Scheduler | Visits of 800 that were skipped or late |
+| --- | --- |
+| f72c94a | 197 |
+| The changes above | 113 |
+| Sustained after four or six reviews, not two | 65 or 39, and `SharingTest` fails |
+| **Sustained only with over 15 users in the last 10 s** | 10 |
+| The same, with ranks 1 and 2 for normal and background requests | 0, but eleven follow lists would yield to any short visit |
+
+The test was right and is unchanged.
 
 ## Deciding within a second
 The queue is reviewed every 250 ms, now from its start and during a failover too. A waiter in its first second must fit its deadline with a

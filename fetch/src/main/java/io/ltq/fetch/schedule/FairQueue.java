@@ -125,6 +125,11 @@ final class FairQueue {
         return (int) lanes.stream().map(lane -> lane.user).distinct().count();
     }
 
+    /** Returns the number of users whose lanes are retained. */
+    int countRecentUsers() {
+        return (int) lanesByKey.keySet().stream().map(LaneKey::user).distinct().count();
+    }
+
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
         int length = sharedLane.size();

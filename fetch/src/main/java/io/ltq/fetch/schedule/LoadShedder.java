@@ -59,7 +59,9 @@ final class LoadShedder {
             queue.nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
             // An excess during a handover is no evidence of a sustained one.
             int level = queue.faultDelayed ? 0 : queue.overloadLevel;
-            level += shedExcess(pod, queue, level >= SUSTAINED_LEVEL) ? 1 : -1;
+            // A few users cannot fill the short queue with one request each, so their deadlines alone decide.
+            boolean isSustained = level >= SUSTAINED_LEVEL && queue.countRecentUsers() > SUSTAINED_KEPT_COUNT;
+            level += shedExcess(pod, queue, isSustained) ? 1 : -1;
             queue.overloadLevel = Math.max(0, Math.min(level, 4 * SUSTAINED_LEVEL));
         }
         return queue.nextReviewNanos;

@@ -89,6 +89,10 @@ final class PodQueue {
         return foreground == null ? 0 : foreground.countUsers();
     }
 
+    int countRecentUsers() {
+        return foreground == null ? 0 : foreground.countRecentUsers();
+    }
+
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
         return background.size() + (foreground == null ? 0 : foreground.estimateLength());

@@ -83,6 +83,23 @@ class SaturatedPodTest {
         assertThat(visit).hasSize(documentCount).allMatch(Demand::isRead);
     }
 
+    @Test
+    void keepsVisitThatFitsItsDeadlineWhileAFewUsersAreShed() {
+        pods.priority = FetchPriority.NEAR_SEED;
+        pods.queryAgeSeconds = 7;
+        for (int user = 0; user < 6; user++) {
+            pods.requestDocuments("user" + user, "/pod/" + user + "-", 20);
+            pods.runFor(250);
+        }
+
+        pods.priority = FetchPriority.BACKGROUND;
+        pods.queryAgeSeconds = 1;
+        List<Demand> visit = pods.requestDocuments("visitor", "/pod/", 5);
+        pods.runFor(9000);
+
+        assertThat(visit).allMatch(Demand::isRead);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {8, 33, 200})
     void skipsReadersWithinASecondAndLeavesNoPermitUnused(int gapMs) {
