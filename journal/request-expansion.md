@@ -41,3 +41,9 @@ own time only: thirty expensive queries submitted together took up to 41 s to us
 
 An event is encoded as a whole on an API event loop. When 150 readers asked three nodes for one row of 49 MB and stopped reading, every node survived, but one
 answered nothing for about 17 s. Encoding a row in pieces, straight from its dictionary, would remove both that delay and the need to close connections.
+
+## Evicted bodies still filled the heap
+`ExhaustionTest` lost a node once on a busy machine. Four senders of incomplete bodies reproduced it within 15 s on a heap of 768 MiB: 25 degenerated or
+full collections, then `OutOfMemoryError`. An evicted connection leaves the account at once, but closes in a task, which the event loop runs only after it has read up to
+1 MiB from each ready connection. A late loop has thousands of those. It now reads once from each, at most 64 KiB. The same senders then opened 87,016 connections in 25 s
+without such a collection, and 27 MB of byte arrays were live (one run each).

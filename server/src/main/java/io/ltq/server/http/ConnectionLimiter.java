@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.lang.management.ManagementFactory;
@@ -97,6 +98,11 @@ public final class ConnectionLimiter {
 
     /** Tracks {@code channel}, which has no handler yet, until it closes. */
     public void trackChannel(Channel channel) {
+        // An evicted connection keeps its body until the event loop has read from all ready ones, so that must be
+        // little.
+        channel.config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(1);
         channel.pipeline().addFirst(new Connection(channel));
     }
 
