@@ -35,15 +35,16 @@ queries on an overloaded node or after a collection pause. For the same reason, 
 On a busy development machine, seven unjoined patterns with `timeoutMs: 1000` ended after 1.1 s, and after 1.4 s with a hash function in a filter. The price of counting
 own time only: thirty expensive queries submitted together took up to 41 s to use their 10 s each.
 
+## Evicted bodies still filled the heap
+
+`ExhaustionTest` lost a node once on a busy machine. Four senders of incomplete bodies reproduced it within 15 s on a heap of 768 MiB: 25 degenerated or
+full collections, then `OutOfMemoryError`. An evicted connection leaves the account at once, but closes in a task, which the event loop runs only after it has read up to
+1 MiB from each ready connection. A late loop has thousands of those. It now reads once from each, at most 64 KiB. The same senders then opened 87,016 connections in 25 s
+without such a collection, and 27 MB of byte arrays were live (one run each).
+
 ## Still open
 
 `/sparql` holds a decoded row for each of up to 64 slow readers, and all triples of an RDF/XML or JSON-LD result, outside any query's account.
 
 An event is encoded as a whole on an API event loop. When 150 readers asked three nodes for one row of 49 MB and stopped reading, every node survived, but one
 answered nothing for about 17 s. Encoding a row in pieces, straight from its dictionary, would remove both that delay and the need to close connections.
-
-## Evicted bodies still filled the heap
-`ExhaustionTest` lost a node once on a busy machine. Four senders of incomplete bodies reproduced it within 15 s on a heap of 768 MiB: 25 degenerated or
-full collections, then `OutOfMemoryError`. An evicted connection leaves the account at once, but closes in a task, which the event loop runs only after it has read up to
-1 MiB from each ready connection. A late loop has thousands of those. It now reads once from each, at most 64 KiB. The same senders then opened 87,016 connections in 25 s
-without such a collection, and 27 MB of byte arrays were live (one run each).

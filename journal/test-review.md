@@ -98,3 +98,29 @@ The running extremum agreed with ARQ and with the general plan on 6,788 queries 
 `EXISTS`, `BIND`, `||`, NaN and signed zeros. The invariant of `OrderedDomains` held for all triples of 1,007 boundary literals.
 
 Of 101,060 terms written as TSV, Jena could not read ten. Nine were ill-formed doubles such as `e1`, which are now quoted. The other is an IRI with a space.
+
+## The tests that changed after f72c94a
+
+[The independent check](independent-check.md#feeds-keys-and-sign-in) covers six more. Each lost assertion was put back and run against the current code.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ConnectionLimitTest` | It no longer required that the newest connection stays open, and it waited for each response of its burst | Both restored. The newest connection is opened after the burst, whose order the event loops do not keep |
+| `IdempotencyTest` | Any `busy` passed. It holds a query on every node first, because an idle node refuses nothing | The cause of the refusal is asserted again. The rest is setup |
+| `LimitTest` | Its burst of oversized queries repeats after `busy` | Justified, since admission precedes compilation. One query must now be refused at its first attempt too |
+| `AdmissionPolicyTest.doesNotTakeAStarvedQueryForASmallOne` | The case of a saturated CPU without a queue was dropped with its behavior, for the second time | Both restored |
+| `RegulatedSessionTest`, `DemandWorkloadTest` | An extension of 50 s, not 500 s; a timeout of 120 s, not the default | Restored; both pass |
+| `ClusterAdmissionTest.givesAGreedyUser...` | The greedy user may get 40% of the capacity, not 35% | Justified: it gets 39%, and the bounds on the other users are the same |
+| `AdmissionPolicyTest.refusesComputation...` | Two queries of 250 ms close admission, not two of 50 ms | Looser, following the rule that allows 0.4 s of computation per loop. The old case fails |
+| `PromiseChecker` | Requests in a paused server's buffers were counted per sender | That hid a real excess, which is now fixed. It counts per pod again, and allows the standby permits only from the third owner within one pause |
+| `HotPodTest` | No round is repeated, and one at 1,000 queries a second is a warm-up | Stricter. It passed at a load average of about 50 on 32 cores |
+| `MembershipProtocolTest` | The first permits return 0.3-0.4 s sooner, and the others one reduced lease later | Follows the protocol; both stages are still bounded |
+| `IdempotencyTest`, `DpopSignInTest` | They wait until the registrars have imported their keys before one becomes unreachable | Follows the rule that a registrar abstains until then. New cases cover joins without that wait |
+| `QueryRoutingTest`, `BindingStorageTest`, `LargeDocumentTest`, `NodeFailureTest`, `PacketDelayTest`, `RestartTest` | New signatures and cases | As strict or stricter |
+
+`SharingTest.fetchesPopularDocumentOncePerLifetimeOnBusyNode` had failed once. A URL's hash code included an enum's, which varies by process, and so did
+the collisions in `UrlHistory`. With 60 random values in its place the test failed 9 times, and with the constant never.
+
+A full run at 4ded3c8, on a machine with a load average of up to 100, failed two tests. Both were defects of the system:
+`PartitionTest` found [starvation at a saturated pod](permit-order.md#starvation-by-repeated-reads), and `ExhaustionTest` an
+[`OutOfMemoryError`](request-expansion.md#evicted-bodies-still-filled-the-heap).
