@@ -35,7 +35,9 @@ public record FetchConfig(
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
-    private static final int MAX_FLUSH_INTERVAL_MS = 50;
+
+    /** How long a credential or a body that is cached by its hash stays in memory after its last use. */
+    public static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     public static final FetchConfig DEFAULT = new FetchConfig(
             Math.min(512L * MIB, Runtime.getRuntime().maxMemory() / 16),
@@ -50,7 +52,11 @@ public record FetchConfig(
                 "The cache size in bytes", cacheBytes, 0, Runtime.getRuntime().maxMemory() / 2);
         requireRange("The maximum document size in bytes", maxDocumentBytes, 1, MAX_DOCUMENT_MIB * (long) MIB);
         requireRange("The maximum number of pod connections", maxConnections, 1, Integer.MAX_VALUE);
-        requireRange("The flush interval in milliseconds", maxFlushInterval.toMillis(), 0, MAX_FLUSH_INTERVAL_MS);
+        requireRange(
+                "The flush interval in milliseconds",
+                maxFlushInterval.toMillis(),
+                0,
+                Duration.ofNanos(RunningClock.MAX_TICK_NANOS).toMillis());
         requireRange("The hedge delay in milliseconds", hedgeDelay.toMillis(), 0, Integer.MAX_VALUE);
         extraCaCertificates = List.copyOf(extraCaCertificates);
     }

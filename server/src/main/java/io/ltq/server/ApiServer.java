@@ -2,6 +2,7 @@ package io.ltq.server;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
@@ -52,7 +53,6 @@ final class ApiServer implements AutoCloseable {
     private static final int EVENT_LOOP_COUNT = 2;
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
-    private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
     /** Longer than the largest {@code timeoutMs}, for which a {@code /sparql} call transfers nothing. */
     private static final int IDLE_TIMEOUT_SECONDS = 3900;
@@ -117,7 +117,7 @@ final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         Future.join(httpServers.stream()
-                        .map(server -> server.shutdown(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                        .map(server -> server.shutdown(ClusterTimes.CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
                         .toList())
                 .otherwiseEmpty()
                 .await();

@@ -1,6 +1,7 @@
 package io.ltq.server;
 
 import io.ltq.api.QueryRequest;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.membership.ZooKeeperMembership;
@@ -65,7 +66,6 @@ final class Node implements AutoCloseable {
     /** Bounds each step of a shutdown that needs the coordinators or other nodes. */
     private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(7);
 
-    private static final long POLL_INTERVAL_MILLIS = 20;
     private static final double ENDED_QUERY_HEAP_SHARE = 0.1;
 
     private final NodeConfig config;
@@ -322,7 +322,7 @@ final class Node implements AutoCloseable {
     private static void waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
-            Thread.sleep(POLL_INTERVAL_MILLIS);
+            Thread.sleep(ClusterTimes.RETRY_INTERVAL.toMillis());
         }
     }
 }

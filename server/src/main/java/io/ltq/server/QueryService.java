@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.admission.AdmissionController;
@@ -20,7 +21,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.Router;
-import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 /** Wires the handling of queries, from the endpoints to the engine, and owns its threads. Thread-safe. */
 final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
 
     private final ClusterAccess cluster;
     private final AdmissionController admission;
@@ -54,7 +53,7 @@ final class QueryService implements AutoCloseable {
         this.localQueries = localQueries;
         launcher = new QueryLauncher(cluster, engine, admission, localQueries, new QueryRecorder(registry), workers);
         partitionDetector = new PartitionDetector(cluster.membership(), admission::hasPeerReports);
-        long intervalMillis = MAINTENANCE_INTERVAL.toMillis();
+        long intervalMillis = ClusterTimes.TICK_INTERVAL.toMillis();
         maintenance.scheduleWithFixedDelay(
                 this::maintainQueries, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
@@ -93,7 +92,7 @@ final class QueryService implements AutoCloseable {
 
     private void maintainQueries() {
         localQueries.evictQueries();
-        if (partitionDetector.detectPartition(MAINTENANCE_INTERVAL)) {
+        if (partitionDetector.detectPartition(ClusterTimes.TICK_INTERVAL)) {
             abandonQueries("partition");
         }
     }

@@ -1,6 +1,7 @@
 package io.ltq.cluster.coordinator;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterTimes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -19,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  * ZooKeeper clients in this process. Thread-safe.
  */
 public final class CoordinatorClients {
-    /** Shorter sessions do not survive a leader election. */
-    public static final int SESSION_TIMEOUT_MS = 6000;
-
-    private static final int RETRY_DELAY_MS = 50;
 
     /**
      * One reply lists all ledgers. The client's default limit of 1 MB holds 45,000, and a larger reply closes its
@@ -61,13 +58,14 @@ public final class CoordinatorClients {
     public CuratorFramework createCurator() {
         ZKClientConfig config = new ZKClientConfig();
         config.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
+        int timeoutMs = (int) ClusterTimes.COORDINATOR_TIMEOUT.toMillis();
         CuratorFramework client = CuratorFrameworkFactory.builder()
                 .zkClientConfig(config)
                 .connectString(getConnectString())
                 .ensembleTracker(false)
-                .sessionTimeoutMs(SESSION_TIMEOUT_MS)
-                .connectionTimeoutMs(SESSION_TIMEOUT_MS)
-                .retryPolicy(new RetryUntilElapsed(SESSION_TIMEOUT_MS, RETRY_DELAY_MS))
+                .sessionTimeoutMs(timeoutMs)
+                .connectionTimeoutMs(timeoutMs)
+                .retryPolicy(new RetryUntilElapsed(timeoutMs, (int) ClusterTimes.RETRY_INTERVAL.toMillis()))
                 .defaultData(new byte[0])
                 .build();
         client.start();
@@ -76,6 +74,6 @@ public final class CoordinatorClients {
 
     /** Returns a client for one session with the coordinator at {@code address}; it connects in the background. */
     public ZooKeeper createSession(CoordinatorAddress address, Watcher watcher) throws IOException {
-        return new ZooKeeper(address.toString(), SESSION_TIMEOUT_MS, watcher);
+        return new ZooKeeper(address.toString(), (int) ClusterTimes.COORDINATOR_TIMEOUT.toMillis(), watcher);
     }
 }

@@ -1,8 +1,8 @@
 package io.ltq.cluster.coordinator;
 
+import io.ltq.cluster.ClusterTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Runs an ensemble member, which loads its data but stays out of elections until {@link VotingGuard} allows it. */
 final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
     private static final Logger LOG = LoggerFactory.getLogger(EnsembleRunner.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int POLLS_PER_WARNING = 200;
 
     private final CoordinatorConfig config;
@@ -120,7 +119,7 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
                         config.ensemble(),
                         config.dataDirectory());
             }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(ClusterTimes.RETRY_INTERVAL.toNanos());
             if (closed) {
                 throw new CancellationException("the coordinator was closed before it voted");
             }

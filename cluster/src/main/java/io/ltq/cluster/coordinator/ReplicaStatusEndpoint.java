@@ -1,6 +1,7 @@
 package io.ltq.cluster.coordinator;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterTimes;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -23,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaStatusEndpoint implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStatusEndpoint.class);
     private static final int FORMAT_VERSION = 1;
-    private static final int TIMEOUT_MS = 2000;
 
     private final SocketFactory clientSockets;
     private final ServerSocket serverSocket;
@@ -50,7 +50,7 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
     private void acceptConnections(Supplier<ReplicaStatus> statusSupplier) {
         while (!serverSocket.isClosed()) {
             try (Socket socket = serverSocket.accept()) {
-                socket.setSoTimeout(TIMEOUT_MS);
+                socket.setSoTimeout((int) ClusterTimes.SILENCE_TIMEOUT.toMillis());
                 ReplicaStatus status = statusSupplier.get();
                 DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
                 output.writeInt(FORMAT_VERSION);
@@ -68,8 +68,9 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
     @Nullable
     ReplicaStatus fetchStatus(CoordinatorAddress address) {
         try (Socket socket = clientSockets.createSocket()) {
-            socket.setSoTimeout(TIMEOUT_MS);
-            socket.connect(new InetSocketAddress(address.host(), address.getStatusPort()), TIMEOUT_MS);
+            socket.setSoTimeout((int) ClusterTimes.SILENCE_TIMEOUT.toMillis());
+            socket.connect(new InetSocketAddress(address.host(), address.getStatusPort()), (int)
+                    ClusterTimes.SILENCE_TIMEOUT.toMillis());
             DataInputStream input = new DataInputStream(socket.getInputStream());
             return input.readInt() == FORMAT_VERSION
                     ? new ReplicaStatus(input.readLong(), input.readLong(), input.readBoolean())

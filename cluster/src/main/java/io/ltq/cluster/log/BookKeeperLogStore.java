@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
@@ -111,10 +112,9 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
 
         executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
         executors.repeatTask("catch-up", BookieCatchUp.INTERVAL, catchUp::runNextComparison);
-        executors.repeatTask("rotation", LedgerRotation.INTERVAL, rotation::maintainLedgers);
-        executors.repeatTask(
-                "repair", AssignedLedgers.REFRESH_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
-        executors.repeatTask("retention", AssignedLedgers.REFRESH_INTERVAL, () -> {
+        executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, rotation::maintainLedgers);
+        executors.repeatTask("repair", LedgerCatalog.POLL_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
+        executors.repeatTask("retention", LedgerCatalog.POLL_INTERVAL, () -> {
             clusterClock.synchronizeClock();
             assigned.refreshLedgers();
             retention.expireLedgers(assigned.getLedgers());

@@ -1,6 +1,7 @@
 package io.ltq.cluster.log;
 
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
@@ -28,7 +29,6 @@ final class LogExecutors implements Closeable {
     private static final int MAX_READ_THREADS = 32;
     private static final int MAX_QUEUED_READS = 4096;
     private static final int IDLE_TIMEOUT_SECONDS = 10;
-    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor readPool = new ThreadPoolExecutor(
@@ -92,7 +92,7 @@ final class LogExecutors implements Closeable {
         executors.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService executor : executors) {
-                executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                executor.awaitTermination(ClusterTimes.CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,10 +1,10 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.Registration;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,8 +19,6 @@ import java.util.stream.Collectors;
  * membership thread.
  */
 final class PartitionResolver {
-    /** Long enough to reconnect, and for every other affected member to publish its own reports. */
-    private static final long MIN_CONFIRMATION_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record ReportSeries(long firstNanos, long lastNanos) {}
 
@@ -30,7 +28,8 @@ final class PartitionResolver {
 
     /** A crashed member must be found silent first: a removal for a partition has to assume a fresh lease. */
     PartitionResolver(long leaseNanos) {
-        confirmationNanos = Math.max(MIN_CONFIRMATION_NANOS, 2 * leaseNanos);
+        // Also long enough to reconnect, and for every other affected member to publish its own reports.
+        confirmationNanos = Math.max(ClusterTimes.CONNECT_TIMEOUT.toNanos(), 2 * leaseNanos);
     }
 
     void recordUnreachable(Member member, long nowNanos) {

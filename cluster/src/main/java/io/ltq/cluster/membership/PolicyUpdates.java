@@ -2,10 +2,10 @@ package io.ltq.cluster.membership;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.fetch.FetchPolicy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
  * may be unknown. Confined to the membership thread.
  */
 final class PolicyUpdates {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private record Request(
             int expectedVersion, FetchPolicy policy, long deadlineNanos, CompletableFuture<Boolean> result) {}
@@ -24,7 +23,11 @@ final class PolicyUpdates {
 
     /** The future tells whether {@code policy} replaced version {@code expectedVersion}. */
     CompletableFuture<Boolean> addRequest(int expectedVersion, FetchPolicy policy, long nowNanos) {
-        Request request = new Request(expectedVersion, policy, nowNanos + TIMEOUT.toNanos(), new CompletableFuture<>());
+        Request request = new Request(
+                expectedVersion,
+                policy,
+                nowNanos + ClusterTimes.COORDINATOR_TIMEOUT.toNanos(),
+                new CompletableFuture<>());
         requests.add(request);
         return request.result();
     }
@@ -38,7 +41,8 @@ final class PolicyUpdates {
                 request.result()
                         .completeExceptionally(new LtqException(
                                 ErrorCode.UNAVAILABLE,
-                                "the coordinators did not confirm the policy within " + TIMEOUT.toSeconds()
+                                "the coordinators did not confirm the policy within "
+                                        + ClusterTimes.COORDINATOR_TIMEOUT.toSeconds()
                                         + " s; it may still take effect"));
             }
         }

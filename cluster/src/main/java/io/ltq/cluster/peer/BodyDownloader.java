@@ -7,9 +7,9 @@ import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.FetchConfig;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +29,6 @@ final class BodyDownloader {
 
     private static final int WINDOW_BYTES = 4 * CHUNK_BYTES;
     private static final long MAX_CACHE_BYTES = 128L << 20;
-    private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     private final PeerConnection connection;
     private final Cache<ByteBuffer, byte[]> bodiesByHash;
@@ -55,7 +54,7 @@ final class BodyDownloader {
         return Caffeine.newBuilder()
                 .maximumWeight(Math.min(MAX_CACHE_BYTES, maxBytes))
                 .weigher((ByteBuffer hash, byte[] body) -> body.length)
-                .expireAfterAccess(CACHE_IDLE_TIMEOUT)
+                .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .scheduler(Scheduler.systemScheduler())
                 .executor(Runnable::run)
                 .build();

@@ -9,8 +9,8 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.IntervalUnion;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.http.congestion.NetworkTimes;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,9 +21,6 @@ final class ClusterSession implements FetchSession {
 
     /** The holder id of the local fetcher. Those of connections are positive. */
     private static final int LOCAL_HOLDER = -1;
-
-    /** A slow network removes no member, so it can last indefinitely and must not suspend deadlines without bound. */
-    private static final long MAX_NETWORK_DELAY_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long id;
     private final FetchListener listener;
@@ -176,7 +173,7 @@ final class ClusterSession implements FetchSession {
 
     /** Records a fault delay for a silent or slow peer connection, unless such delays have reached their limit. */
     void recordNetworkDelay(long durationNanos) {
-        if (networkDelayNanos.get() < MAX_NETWORK_DELAY_NANOS) {
+        if (networkDelayNanos.get() < NetworkTimes.MAX_EXTENSION_NANOS) {
             networkDelayNanos.addAndGet(faultDelay.recordDelay(durationNanos, time.getNanos()));
         }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.api.PodCredential;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
@@ -183,8 +184,7 @@ final class RequestSender {
                     .filter(session -> session.hasSender(this))
                     .forEach(session -> session.recordNetworkDelay(delayNanos));
         }
-        window.listQueuedSessions()
-                .forEach(session -> session.recordFaultDelay(PeerConnection.TICK_INTERVAL.toNanos()));
+        window.listQueuedSessions().forEach(session -> session.recordFaultDelay(ClusterTimes.TICK_INTERVAL.toNanos()));
     }
 
     void readOccupancy(ByteBuf input) {

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
-import io.ltq.cluster.log.maintenance.AssignedLedgers;
 import io.ltq.cluster.log.metadata.ClusterClock;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,7 +85,7 @@ class RetentionTest extends LogClusterTestBase {
         cluster.awaitVerifiedLedger(log.queryId());
         cluster.advanceClusterClock(LogCluster.RETENTION.minusMinutes(1));
         Awaitility.await()
-                .during(AssignedLedgers.REFRESH_INTERVAL.plusMillis(200))
+                .during(LedgerCatalog.POLL_INTERVAL.plusMillis(200))
                 .atMost(Duration.ofMinutes(1))
                 .dontCatchUncaughtExceptions()
                 .until(() -> cluster.findFirstLedger(log.queryId()).isPresent());

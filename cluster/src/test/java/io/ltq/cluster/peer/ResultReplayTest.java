@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.replay.RetainedSession;
@@ -195,7 +196,7 @@ class ResultReplayTest {
 
         assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
                 .isEqualTo(1);
-        nowNanos.set(ReplayingFetcher.RETENTION.multipliedBy(2).toNanos());
+        nowNanos.set(ClusterTimes.TAKEOVER_RETENTION.multipliedBy(2).toNanos());
         assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
                 .isEqualTo(2);
         await().atMost(TIMEOUT).until(() -> ownerPods.openSessionCount.get() == 0);

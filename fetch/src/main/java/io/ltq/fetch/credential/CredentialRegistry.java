@@ -5,14 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.http.IssuerHttpClient;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Prepares credentials, and keeps keys, nonces and issued tokens in memory between a user's queries. Thread-safe. */
 public final class CredentialRegistry {
     private static final int MAX_CREDENTIAL_COUNT = 20_000;
-    private static final Duration RETENTION = Duration.ofMinutes(5);
 
     private final IssuerHttpClient issuerClient;
     private final TimeSource timeSource;
@@ -25,7 +24,7 @@ public final class CredentialRegistry {
         signingPool = SigningPool.create(timeSource);
         tokenSources = Caffeine.newBuilder()
                 .maximumSize(MAX_CREDENTIAL_COUNT)
-                .expireAfterAccess(RETENTION)
+                .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .ticker(timeSource::getNanos)
                 .executor(Runnable::run)
                 .build();

@@ -2,7 +2,6 @@ package io.ltq.fetch.http;
 
 import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.Origin;
@@ -22,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes the rare calls to a token issuer, each on its own connection and through the address guard. Thread-safe. */
 public final class IssuerHttpClient {
     private static final int MAX_RESPONSE_BYTES = 256 * 1024;
-    private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    /** How long an issuer may take to answer. */
+    public static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
     public record Response(int status, HttpHeaders headers, byte[] body) {}
 
@@ -92,7 +93,7 @@ public final class IssuerHttpClient {
         });
         channel.writeAndFlush(request);
         return connector
-                .applyTimeout(result, RESPONSE_TIMEOUT_NANOS)
+                .applyTimeout(result, RESPONSE_TIMEOUT.toNanos())
                 .whenComplete((response, error) -> channel.close());
     }
 }

@@ -1,18 +1,15 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.fetch.credential.Credential;
+import io.ltq.fetch.http.congestion.NetworkTimes;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch session as the schedulers of all event loops see it. Thread-safe. */
 public final class Requester {
-    /** A server controls how fast its connections become free, so it must not extend a deadline without bound. */
-    private static final long MAX_POOL_DELAY_NANOS = SECONDS.toNanos(60);
 
     private static final AtomicLong LAST_ID = new AtomicLong();
 
@@ -84,7 +81,7 @@ public final class Requester {
     /** Adds the {@code delayNanos} that end at {@code nowNanos} to the fault delay, as far as it does not include them. */
     synchronized void recordPoolDelay(long delayNanos, long nowNanos) {
         long uncountedNanos = wasFaultDelayed ? Math.min(delayNanos, nowNanos - faultStartNanos) : delayNanos;
-        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < MAX_POOL_DELAY_NANOS) {
+        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < NetworkTimes.MAX_EXTENSION_NANOS) {
             poolDelayNanos += uncountedNanos;
             endedFaultNanos += uncountedNanos;
             faultStartNanos = nowNanos;

@@ -8,12 +8,12 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.http.IssuerHttpClient;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.text.ParseException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class IssuerKeys {
     private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
-    private static final Duration DOWNLOAD_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_UNLISTED_ISSUER_COUNT = 1000;
 
     private final WebLookups lookups;
@@ -63,7 +62,7 @@ final class IssuerKeys {
 
     private CompletableFuture<JWKSet> downloadListedKeys(String issuer) {
         return downloadKeys(issuer, this::downloadText)
-                .orTimeout(DOWNLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .orTimeout(IssuerHttpClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     LOG.warn("Cannot load the signing keys of issuer {}: {}", issuer, failure.toString());
                     throw new LtqException(
@@ -81,7 +80,7 @@ final class IssuerKeys {
 
     private CompletableFuture<String> downloadText(String url) {
         HttpRequest request = HttpRequest.newBuilder(URI.create(url))
-                .timeout(DOWNLOAD_TIMEOUT)
+                .timeout(IssuerHttpClient.RESPONSE_TIMEOUT)
                 .build();
         return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(response -> {
             if (response.statusCode() != 200) {

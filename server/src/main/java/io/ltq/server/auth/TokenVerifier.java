@@ -9,6 +9,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.LtqException;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
 import java.lang.ref.WeakReference;
 import java.text.ParseException;
 import java.time.Duration;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TokenVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
-    private static final Duration TOKEN_RETENTION = Duration.ofMinutes(5);
     private static final long MAX_CACHED_CHARACTERS = 16 << 20;
 
     /** Also bounds how long a profile's last version is used while its pod is down. */
@@ -77,7 +77,7 @@ final class TokenVerifier {
         signedTokens = Caffeine.newBuilder()
                 .ticker(time::getNanos)
                 .executor(workers)
-                .expireAfterAccess(TOKEN_RETENTION)
+                .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .maximumWeight(MAX_CACHED_CHARACTERS)
                 .<String, SignedClaims>weigher((token, signed) -> token.length())
                 .build();

@@ -2,6 +2,7 @@ package io.ltq.server.http;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.server.auth.AuthRequest;
 import io.ltq.server.directory.Failures;
 import io.netty.handler.codec.http.HttpUtil;
@@ -30,7 +31,6 @@ public final class ApiCall {
 
     private static final int MAX_BODY_BYTES = 2 << 20;
     private static final String FORWARDED_KEY = "ltq.forwarded";
-    private static final long MIN_RETRY_INTERVAL_MILLIS = 50;
     private static final int WAIT_PER_RETRY_INTERVAL = 4;
 
     /** Serves a call. A thrown exception or a failed future becomes a problem response. */
@@ -193,7 +193,8 @@ public final class ApiCall {
     /** The interval grows with the wait, because each attempt to locate a query calls the coordinators. */
     public Future<Void> awaitRetryInterval() {
         long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos);
-        return context.owner().timer(Math.max(MIN_RETRY_INTERVAL_MILLIS, waitMillis / WAIT_PER_RETRY_INTERVAL));
+        return context.owner()
+                .timer(Math.max(ClusterTimes.RETRY_INTERVAL.toMillis(), waitMillis / WAIT_PER_RETRY_INTERVAL));
     }
 
     /** Buffers the body, which is empty until then. An endpoint calls this once it has authenticated the sender. */

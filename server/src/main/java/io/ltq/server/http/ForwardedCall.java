@@ -2,6 +2,7 @@ package io.ltq.server.http;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.vertx.core.Future;
@@ -20,10 +21,6 @@ import java.time.Duration;
  * <p>Confined to the call's event loop.
  */
 final class ForwardedCall {
-    private static final long CHECK_INTERVAL_MILLIS = 100;
-
-    /** Several heartbeat intervals of an event stream. */
-    static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
     private final ApiCall call;
     private final Member member;
@@ -42,7 +39,7 @@ final class ForwardedCall {
 
     Future<Void> relayResponse(Future<HttpClientRequest> connecting) {
         Vertx vertx = call.getContext().owner();
-        long timerId = vertx.setPeriodic(CHECK_INTERVAL_MILLIS, unused -> checkLiveness());
+        long timerId = vertx.setPeriodic(ClusterTimes.TICK_INTERVAL.toMillis(), unused -> checkLiveness());
         call.addCloseListener(() -> failAttempt("was still responding when the client disconnected"));
         connecting.onFailure(failure -> failAttempt("cannot be reached")).onSuccess(request -> {
             request.exceptionHandler(failure -> failAttempt("closed the connection"));
@@ -94,7 +91,7 @@ final class ForwardedCall {
     }
 
     private void extendReadDeadline() {
-        readDeadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+        readDeadlineNanos = System.nanoTime() + ClusterTimes.SILENCE_TIMEOUT.toNanos();
     }
 
     private void checkLiveness() {

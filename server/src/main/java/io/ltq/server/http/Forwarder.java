@@ -2,6 +2,7 @@ package io.ltq.server.http;
 
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.vertx.core.Future;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Forwards calls to the forward port of other nodes, which verify the caller's token again. Thread-safe. */
 public final class Forwarder {
-    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
     private static final int MAX_CONNECTIONS_PER_NODE = 4096;
@@ -38,7 +38,7 @@ public final class Forwarder {
     public Forwarder(Vertx vertx, Membership membership, @Nullable ClusterCertificates certificates) {
         this.membership = membership;
         HttpClientOptions options = new HttpClientOptions()
-                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+                .setConnectTimeout((int) ClusterTimes.CONNECT_TIMEOUT.toMillis())
                 .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
                 .setMaxChunkSize(ResponsePump.CHUNK_BYTES);
         if (certificates != null) {
@@ -75,11 +75,11 @@ public final class Forwarder {
     }
 
     private Future<Buffer> exchangeBodies(RequestOptions options, Buffer body) {
-        return client.request(options.setIdleTimeout(ForwardedCall.READ_TIMEOUT.toMillis()))
+        return client.request(options.setIdleTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis()))
                 .compose(request -> request.send(body)
                         .expecting(HttpResponseExpectation.SC_OK)
                         .compose(HttpClientResponse::body))
-                .timeout(ForwardedCall.READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                .timeout(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static RequestOptions createRequestOptions(ApiCall call, Member member) {

@@ -2,14 +2,17 @@ package io.ltq.system.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.simulator.content.OriginLayout;
 import io.ltq.simulator.content.PodContent;
+import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.content.Response;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
+import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldSettings;
 import io.ltq.system.simulation.os.Host;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -24,19 +27,21 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Measures the time that a fault adds to the reference homepages that are running, on the simulated clock. Each seed runs once
- * without a fault and once with each, identically up to the fault, and the ends of the same queries are compared. CPU time is
+ * without a fault and once with each, with the same arrivals, and the ends of the same queries are compared. CPU time is
  * nearly free here. See journal/failover.md.
  *
- * <p>Arguments: node count, queries per second, follow limit (0 for full homepages), seed count, and 1 or 2 for the HTTP version.
+ * <p>Arguments: node count, queries per second, follow limit (0 for full homepages), seed count, 1 or 2 for the HTTP version,
+ * and the names of the faults.
  */
 final class FailoverBenchmark {
     private static final int SERVER_COUNT = 8;
     private static final int PODS_PER_QUERY_RATE = 5000;
-    private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(14);
-    private static final Duration ELECTION_DURATION = Duration.ofSeconds(2);
+    private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(10);
+    private static final Duration ELECTION_DURATION = Duration.ofSeconds(4);
     private static final Duration CLIENT_SILENCE_TIMEOUT = Duration.ofMillis(1500);
 
     private enum Fault {
@@ -48,12 +53,12 @@ final class FailoverBenchmark {
 
     private record Settings(int nodeCount, int queryRate, int followLimit, boolean http2) {}
 
-    /** {@code resumed} is whether the query ran on the node that failed. */
-    private record Sample(double endSeconds, long readCount, boolean resumed) {}
+    /** {@code key} identifies a query among all seeds, and {@code resumed} is whether the query ran on the node that failed. */
+    private record Sample(String key, double endSeconds, long readCount, boolean resumed) {}
 
     private final Settings settings;
     private final SimulatedCluster cluster;
-    private final io.ltq.simulator.world.World world;
+    private final World world;
     private final Workload workload;
     private final SplittableRandom arrivalRandom;
     private final List<SimulatedClient> clients = new ArrayList<>();
@@ -64,7 +69,7 @@ final class FailoverBenchmark {
         List<String> addresses = SimulatedCluster.listServerAddresses(SERVER_COUNT);
         List<String> origins =
                 addresses.stream().map(address -> "http://" + address).toList();
-        world = new io.ltq.simulator.world.World(
+        world = new World(
                 new WorldSettings(seed, PODS_PER_QUERY_RATE * settings.queryRate(), Set.of(), settings.followLimit()),
                 new OriginLayout(origins, origins.subList(0, 1)));
         workload = new Workload(world);
@@ -89,32 +94,36 @@ final class FailoverBenchmark {
                 Integer.parseInt(arguments[2]),
                 arguments[4].equals("2"));
         int seedCount = Integer.parseInt(arguments[3]);
-        List<List<Sample>> samplesByFault = List.of(Fault.values()).parallelStream()
+        List<Fault> faults = Stream.concat(
+                        Stream.of("NONE"), Stream.of(arguments).skip(5))
+                .map(Fault::valueOf)
+                .toList();
+        List<List<Sample>> samplesByFault = faults.parallelStream()
                 .map(fault -> LongStream.range(0, seedCount)
                         .parallel()
                         .mapToObj(seed -> new FailoverBenchmark(settings, seed).runFault(fault))
                         .flatMap(List::stream)
                         .toList())
                 .toList();
-        for (Fault fault : List.of(Fault.KILL, Fault.PAUSE, Fault.ELECTION)) {
-            List<Sample> baseline = samplesByFault.get(Fault.NONE.ordinal());
-            List<Sample> samples = samplesByFault.get(fault.ordinal());
-            printAddedTimes(fault + ", other queries", baseline, samples, sample -> !sample.resumed());
-            printAddedTimes(fault + ", resumed queries", baseline, samples, Sample::resumed);
+        Map<String, Sample> baseline = Maps.uniqueIndex(samplesByFault.get(0), Sample::key);
+        for (int index = 1; index < faults.size(); index++) {
+            List<Sample> samples = samplesByFault.get(index);
+            printAddedTimes(faults.get(index) + ", other queries", baseline, samples, sample -> !sample.resumed());
+            printAddedTimes(faults.get(index) + ", resumed queries", baseline, samples, Sample::resumed);
         }
     }
 
     private static void printAddedTimes(
-            String label, List<Sample> baseline, List<Sample> samples, Predicate<Sample> filter) {
+            String label, Map<String, Sample> baseline, List<Sample> samples, Predicate<Sample> filter) {
         List<Double> addedSeconds = new ArrayList<>();
         long baselineReadCount = 0;
         long readCount = 0;
-        for (int index = 0; index < samples.size(); index++) {
-            if (filter.test(samples.get(index))) {
-                addedSeconds.add(
-                        samples.get(index).endSeconds() - baseline.get(index).endSeconds());
-                baselineReadCount += baseline.get(index).readCount();
-                readCount += samples.get(index).readCount();
+        for (Sample sample : samples) {
+            Sample unaffected = baseline.get(sample.key());
+            if (unaffected != null && filter.test(sample)) {
+                addedSeconds.add(sample.endSeconds() - unaffected.endSeconds());
+                baselineReadCount += unaffected.readCount();
+                readCount += sample.readCount();
             }
         }
         if (!addedSeconds.isEmpty()) {
@@ -138,7 +147,7 @@ final class FailoverBenchmark {
     private List<Sample> runFault(Fault fault) {
         cluster.startNodes();
         submitQueries();
-        cluster.simulation.runFor(LOAD_BEFORE_FAULT.plus(cluster.simulation.drawDuration(1000)));
+        cluster.simulation.runFor(LOAD_BEFORE_FAULT.plusMillis(arrivalRandom.nextInt(1000)));
         List<SimulatedClient> running =
                 clients.stream().filter(client -> client.record.isRunning()).toList();
         SimulatedNode node = cluster.drawNode();
@@ -158,6 +167,7 @@ final class FailoverBenchmark {
         cluster.simulation.runUntil(() -> running.stream().noneMatch(client -> client.record.isRunning()));
         return running.stream()
                 .map(client -> new Sample(
+                        client.record.user + "@" + client.record.submittedNanos,
                         (double) client.record.endedNanos / SECONDS.toNanos(1),
                         client.record.manifest.stream()
                                 .filter(entry -> entry.sha256() != null)
@@ -179,7 +189,9 @@ final class FailoverBenchmark {
 
     private void serveRequest(HttpRequest request, PodServer.Call call) {
         long document = world.resolvePath(request.uri());
-        switch (world.getHealth(PodContent.getPod(document), getEpochMillis())) {
+        int pod = PodContent.getPod(document);
+        // The fetcher would decode the hub's large profile on a real thread, which the simulation cannot schedule.
+        switch (pod == World.HUB_POD ? PodHealth.UNREACHABLE : world.getHealth(pod, getEpochMillis())) {
             case STALLED -> {}
             case WORKING -> {
                 String user = call.user();

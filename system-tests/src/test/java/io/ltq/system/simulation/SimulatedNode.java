@@ -2,6 +2,7 @@ package io.ltq.system.simulation;
 
 import com.google.common.collect.ImmutableList;
 import io.ltq.api.QueryRequest;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
@@ -33,7 +34,6 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -47,7 +47,6 @@ final class SimulatedNode {
     private static final int PEER_PORT = 7001;
     private static final int CORE_COUNT = 3;
     private static final int MIB = 1 << 20;
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
 
     // The default sizes depend on the machine that runs the test.
     private static final FetchConfig FETCH_CONFIG = new FetchConfig(
@@ -164,12 +163,12 @@ final class SimulatedNode {
         PartitionDetector detector = new PartitionDetector(membership, admission::hasPeerReports);
         apiThread.scheduleWithFixedDelay(
                 () -> {
-                    if (detector.detectPartition(MAINTENANCE_INTERVAL)) {
+                    if (detector.detectPartition(ClusterTimes.TICK_INTERVAL)) {
                         localQueries.listRunningQueries().forEach(QueryHandle::abandonQuery);
                     }
                 },
                 0,
-                MAINTENANCE_INTERVAL.toNanos(),
+                ClusterTimes.TICK_INTERVAL.toNanos(),
                 TimeUnit.NANOSECONDS);
     }
 }

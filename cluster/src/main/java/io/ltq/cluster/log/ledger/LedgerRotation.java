@@ -2,13 +2,13 @@ package io.ltq.cluster.log.ledger;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.Registration;
 import java.io.Closeable;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,17 +31,12 @@ import org.slf4j.LoggerFactory;
  * <p>Thread-safe. One thread calls {@link #maintainLedgers}, which blocks.
  */
 public final class LedgerRotation implements Closeable {
-    /** The period of {@link #maintainLedgers}. */
-    public static final Duration INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRotation.class);
     private static final long MAX_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
-    private static final long MAX_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Every entry has 4 bytes of directory per slot. */
     private static final int TARGET_SLOT_COUNT = 1024;
 
-    private static final int OPEN_TIMEOUT_SECONDS = 5;
-    private static final int CLOSE_TIMEOUT_SECONDS = 2;
     /** A bookie creates, and never deletes, an index directory for each value of the low 16 bits of a ledger id. */
     private static final long LEDGER_ID_MASK = 0x7FFF_FFFF_FFFF_0000L;
 
@@ -89,7 +84,7 @@ public final class LedgerRotation implements Closeable {
                     "Too few nodes with free disk space are running to replicate the query log"));
         }
         return rotation.copy()
-                .orTimeout(OPEN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .orTimeout(ClusterTimes.COORDINATOR_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionallyCompose(cause ->
                         CompletableFuture.failedFuture(LogFailures.createUnavailable("create a ledger", cause)))
                 .thenCompose(ignored -> openLog());
@@ -98,7 +93,9 @@ public final class LedgerRotation implements Closeable {
     public void maintainLedgers() {
         long nowNanos = context.clock().getNanos();
         if (nowNanos - lastRenewalNanos
-                >= Math.min(MAX_RENEWAL_INTERVAL_NANOS, context.retention().toNanos() / 8)) {
+                >= Math.min(
+                        LedgerCatalog.POLL_INTERVAL.toNanos(),
+                        context.retention().toNanos() / 8)) {
             writers.forEach(this::renewLease);
             List.copyOf(unclosedLedgerIds).forEach(id -> trackClose(id, client.recoverLedger(id)));
             lastRenewalNanos = nowNanos;
@@ -202,7 +199,7 @@ public final class LedgerRotation implements Closeable {
                     .thenCompose(ignored -> writer.getHandle().closeAsync()));
         }
         CompletableFuture.allOf(closes.toArray(CompletableFuture<?>[]::new))
-                .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .orTimeout(ClusterTimes.CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(cause -> null)
                 .join();
     }

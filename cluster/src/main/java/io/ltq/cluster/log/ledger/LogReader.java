@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.LogFailures;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +14,10 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 
 /** Reads one log from a shared ledger, with or without stopping its writer. Thread-safe; methods block. */
 public final class LogReader {
-    /** Together, how long the close of a log may take to become visible: a paced commit and its confirmation. */
-    private static final int CLOSE_POLL_COUNT = 40;
-
-    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(25);
+    /** The retries that span the time until the close of a log is visible: a paced commit and its confirmation. */
+    private static final int CLOSE_POLL_COUNT = 20;
 
     private static final int MAX_CACHED_BYTES = 32 << 20;
-    private static final Duration CACHE_DURATION = Duration.ofSeconds(5);
 
     private record EntryKey(long ledgerId, int entryId) {}
 
@@ -29,7 +26,7 @@ public final class LogReader {
     private final AsyncCache<EntryKey, byte[]> entryCache = Caffeine.newBuilder()
             .executor(Runnable::run)
             .scheduler(Scheduler.systemScheduler())
-            .expireAfterWrite(CACHE_DURATION)
+            .expireAfterWrite(ClusterTimes.TAKEOVER_RETENTION)
             .maximumWeight(MAX_CACHED_BYTES)
             .weigher((EntryKey key, byte[] bytes) -> bytes.length)
             .buildAsync();
@@ -50,7 +47,7 @@ public final class LogReader {
     public LogContent recoverRecords(LogLocation location, boolean isOwnLog) {
         Optional<SlotScanner> closedLog = findClosedLog(location);
         for (int poll = 0; isOwnLog && closedLog.isEmpty() && poll < CLOSE_POLL_COUNT; poll++) {
-            Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+            Uninterruptibles.sleepUninterruptibly(ClusterTimes.RETRY_INTERVAL);
             closedLog = findClosedLog(location);
         }
         return closedLog

@@ -4,7 +4,6 @@ import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.Registration;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -15,7 +14,6 @@ import org.apache.bookkeeper.versioning.Versioned;
  * maintain the same ledger, which is safe because every change is a compare-and-set. Thread-safe.
  */
 public final class AssignedLedgers {
-    public static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
     private final String nodeId;
     private final BookieRegistry registry;

@@ -2,6 +2,7 @@ package io.ltq.cluster.log.metadata;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +17,9 @@ import org.apache.zookeeper.CreateMode;
 
 /** The metadata of all ledgers, one ZooKeeper node each, in BookKeeper's encoding. Thread-safe; methods block. */
 public final class LedgerCatalog {
+    /** How often a node reads the metadata of the ledgers that it writes or maintains. */
+    public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
     private static final String ROOT = "/ledgers";
     private static final LedgerMetadataSerDe CODEC = new LedgerMetadataSerDe();
 

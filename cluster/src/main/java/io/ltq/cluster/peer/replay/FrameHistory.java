@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer.replay;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,8 +16,6 @@ import java.util.function.ObjIntConsumer;
  * <p>Invariant: the history has no gaps; frames are dropped oldest first. Confined to the connection's event loop.
  */
 final class FrameHistory {
-    /** The default timeout of a query. */
-    static final Duration MAX_AGE = Duration.ofSeconds(10);
 
     private static final int CHUNK_BYTES = 64 * 1024;
 
@@ -56,11 +55,12 @@ final class FrameHistory {
         chunks.getLast().frames().writeBytes(source, startIndex, length);
     }
 
-    /** Advances the clock that dates new frames, and drops the oldest beyond {@link #MAX_AGE} or {@code maxBytes}. */
+    /** Advances the clock that dates new frames, and drops the oldest beyond {@link ClusterTimes#TAKEOVER_RETENTION} or {@code maxBytes}. */
     void trimFrames(long newNowNanos, long maxBytes) {
         nowNanos = newNowNanos;
         while (!chunks.isEmpty()
-                && (capacityBytes > maxBytes || nowNanos - chunks.getFirst().createdNanos() > MAX_AGE.toNanos())) {
+                && (capacityBytes > maxBytes
+                        || nowNanos - chunks.getFirst().createdNanos() > ClusterTimes.TAKEOVER_RETENTION.toNanos())) {
             removeOldestChunk();
         }
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.primitives.Ints;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.cluster.peer.transport.PeerCounters;
@@ -13,7 +14,6 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 
@@ -22,8 +22,6 @@ import java.util.function.IntConsumer;
  * their requests nor their timeouts. See journal/takeover-time.md. Thread-safe.
  */
 public final class ReplayingFetcher implements LocalFetcher {
-    /** Several times the duration of a takeover. */
-    public static final Duration RETENTION = Duration.ofSeconds(10);
 
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
@@ -36,7 +34,7 @@ public final class ReplayingFetcher implements LocalFetcher {
         this.counters = counters;
         sessionsByQueryHash = Caffeine.newBuilder()
                 .ticker(ticker)
-                .expireAfterWrite(RETENTION)
+                .expireAfterWrite(ClusterTimes.TAKEOVER_RETENTION)
                 .executor(Runnable::run)
                 .maximumWeight(MAX_BYTES)
                 .weigher((Long queryHash, RetainedSession session) -> Ints.saturatedCast(session.reserveBytes()))
@@ -45,7 +43,7 @@ public final class ReplayingFetcher implements LocalFetcher {
                 .build();
     }
 
-    /** Keeps {@code session} for {@link #RETENTION}, and then closes it. */
+    /** Keeps {@code session} for {@link ClusterTimes#TAKEOVER_RETENTION}, and then closes it. */
     public void retainSession(RetainedSession session) {
         sessionsByQueryHash.put(session.getContext().queryHash(), session);
     }

@@ -1,7 +1,12 @@
 package io.ltq.cluster.peer.transport;
 
+import static io.ltq.cluster.ClusterTimes.HANDSHAKE_TIMEOUT;
+import static io.ltq.cluster.ClusterTimes.SILENCE_TIMEOUT;
+import static io.ltq.cluster.ClusterTimes.TICK_INTERVAL;
+
 import io.ltq.cluster.Member;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.http.congestion.NetworkTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -10,7 +15,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -26,20 +30,13 @@ import org.slf4j.event.Level;
  * silent peer. The public methods that Netty does not call are thread-safe; the rest runs on the channel's event loop.
  */
 public final class PeerConnection extends ByteToMessageDecoder {
-    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final int MAX_HELLO_BYTES = 4096;
 
-    /** A shorter round trip is ordinary queueing on a loaded node. */
-    private static final long MIN_FAULTY_ROUND_TRIP_NANOS =
-            Duration.ofMillis(200).toNanos();
-
     // Timeouts count ticks, not time, so that a pause of this process does not make its peers look silent.
     private static final int HEARTBEAT_TICKS = 2;
     private static final int STALL_TICKS = 5;
-    private static final int SILENCE_TIMEOUT_TICKS = 20;
-    private static final int HANDSHAKE_TIMEOUT_TICKS = 50;
 
     private final Channel channel;
     private final TransportContext context;
@@ -75,8 +72,9 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     /** Returns the duration of the peer's stall or of a slow round trip, or 0 if there is neither. */
     public long getFaultDelayNanos() {
+        // A round trip within the transit time is ordinary queueing on a loaded node.
         long roundTripNanos = pathDelay.getRoundTripNanos();
-        return Math.max(getStallNanos(), roundTripNanos < MIN_FAULTY_ROUND_TRIP_NANOS ? 0 : roundTripNanos);
+        return Math.max(getStallNanos(), roundTripNanos < NetworkTimes.TRANSIT_NANOS ? 0 : roundTripNanos);
     }
 
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
@@ -205,7 +203,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
     private void runTick() {
         int silentTicks = silentTickCount + 1;
         silentTickCount = silentTicks;
-        if (silentTicks > (handler == null ? HANDSHAKE_TIMEOUT_TICKS : SILENCE_TIMEOUT_TICKS)) {
+        if (silentTicks > (handler == null ? HANDSHAKE_TIMEOUT : SILENCE_TIMEOUT).dividedBy(TICK_INTERVAL)) {
             LOG.warn(
                     "Closing the peer connection with {}: silent for {} ms",
                     channel.remoteAddress(),

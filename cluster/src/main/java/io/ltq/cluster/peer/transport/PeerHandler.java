@@ -13,7 +13,7 @@ public interface PeerHandler {
     /** Receives whole frames just before they are written. It must not modify or retain {@code batch}. */
     void onBatchSent(ByteBuf batch);
 
-    /** Runs once per {@link PeerConnection#TICK_INTERVAL}. */
+    /** Runs once per {@link io.ltq.cluster.ClusterTimes#TICK_INTERVAL}. */
     void onTick();
 
     void onClose();

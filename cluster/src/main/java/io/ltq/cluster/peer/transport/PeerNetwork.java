@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer.transport;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.PeerConfig;
@@ -7,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param <H> the handler of each established connection
  */
 public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
-    /** A new member is not reported while its cold JVM completes a TLS handshake with every peer. */
-    private static final Duration FIRST_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private record Peer<H>(PeerConnection connection, H handler) {}
 
@@ -144,7 +142,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
                         reconcileConnections();
                     }
                 },
-                PeerConnection.TICK_INTERVAL.toNanos(),
+                ClusterTimes.TICK_INTERVAL.toNanos(),
                 TimeUnit.NANOSECONDS);
     }
 
@@ -180,7 +178,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
         long nowNanos = context.time().getNanos();
         boolean connected = peers.containsKey(member);
         long reportNanos = reportTimes.computeIfAbsent(
-                member, key -> connected ? nowNanos : nowNanos + FIRST_CONNECTION_TIMEOUT.toNanos());
+                member, key -> connected ? nowNanos : nowNanos + ClusterTimes.HANDSHAKE_TIMEOUT.toNanos());
         if (connected) {
             return;
         }

@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer.transport;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.fetch.Transports;
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens and connects, with mutual TLS if there are certificates, and closes all its channels. Thread-safe. */
 final class PeerSockets implements AutoCloseable {
-    private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final int READ_BUFFER_BYTES = 64 * 1024;
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(256 * 1024, 512 * 1024);
 
@@ -84,7 +84,7 @@ final class PeerSockets implements AutoCloseable {
                 .group(eventLoops)
                 .channelFactory((ChannelFactory<Channel>) Transports.getSocketFactory(eventLoops)::createSocket)
                 .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) ClusterTimes.CONNECT_TIMEOUT.toMillis())
                 .handler(createInitializer(clientTls, handlerFactory))
                 .connect(new InetSocketAddress(member.host(), member.peerPort()))
                 .addListener((ChannelFuture attempt) -> {
