@@ -241,8 +241,8 @@ final class FetchLoop implements SchedulerHost {
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
         eventLoop.schedule(tickTask, nextTickNanos - nowNanos, NANOSECONDS);
         foregroundInbox.acceptWaiters(nowNanos + RunningClock.MAX_TICK_NANOS);
-        if (!authority.hasLease()) {
-            client.recordMissingLease();
+        if (authority.mayBeCutOff()) {
+            client.recordOwnOutage();
         }
         scheduler.runTimers();
         clock.updateTime();

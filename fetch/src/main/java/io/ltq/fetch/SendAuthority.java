@@ -56,9 +56,9 @@ public interface SendAuthority {
         return POD_PERMIT_COUNT;
     }
 
-    /** Returns false while this process may be cut off from the network. */
-    default boolean hasLease() {
-        return true;
+    /** Returns whether this process may be cut off from the network. */
+    default boolean mayBeCutOff() {
+        return false;
     }
 
     /** Returns whether requests for {@code shard} belong to another process, so that waiting here is pointless. */

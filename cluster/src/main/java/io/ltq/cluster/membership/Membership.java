@@ -28,8 +28,10 @@ public interface Membership extends SendAuthority {
     FetchPolicy getPolicy();
 
     /** Returns whether this node is a member and holds an unexpired lease. */
-    @Override
     boolean hasLease();
+
+    /** Reports whether all other members respond promptly, in which case a missing lease is the coordinators' fault. */
+    default void reportPeerContact(boolean allResponding) {}
 
     /** Returns whether this node hands over its pods because its network is much slower than the other members'. */
     default boolean hasSlowNetwork() {

@@ -40,6 +40,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     private final LeaseAuthority authority;
     private volatile List<Member> members = List.of();
     private volatile VersionedPolicy policy;
+    private volatile boolean allPeersResponding;
 
     /** {@code startupPolicy} comes from this node's options; docs/operations/pods.md says when the cluster adopts it. */
     public ZooKeeperMembership(
@@ -190,6 +191,16 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     @Override
     public boolean hasLease() {
         return authority.hasLease(time.getNanos());
+    }
+
+    @Override
+    public boolean mayBeCutOff() {
+        return !allPeersResponding && !hasLease();
+    }
+
+    @Override
+    public void reportPeerContact(boolean allResponding) {
+        allPeersResponding = allResponding;
     }
 
     @Override

@@ -72,8 +72,8 @@ public final class PodHttpClient implements AutoCloseable {
 
     /** The number of pools with a connection attempt in progress. */
     int connectingPoolCount;
-    /** When this process last had no lease, or -1. */
-    long lastMissingLeaseNanos = -1;
+    /** When this process may last have been cut off from the network, or -1. */
+    long lastOwnOutageNanos = -1;
 
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
@@ -85,8 +85,8 @@ public final class PodHttpClient implements AutoCloseable {
         this.workListener = workListener;
     }
 
-    public void recordMissingLease() {
-        lastMissingLeaseNanos = clock.getNanos();
+    public void recordOwnOutage() {
+        lastOwnOutageNanos = clock.getNanos();
     }
 
     public void submitExchange(Exchange exchange) {

@@ -82,7 +82,7 @@ abstract class SentRequest implements Exchange.Handle {
     /** A server retransmits a response long after an outage. A PING's reply waits behind it, but a keepalive probe's does not. */
     @Override
     public final boolean mayHaveLostResponse() {
-        return sentNanos < connection.client.lastMissingLeaseNanos
+        return sentNanos < connection.client.lastOwnOutageNanos
                 && !connection.getEvidence().isConfirmedByProcess();
     }
 

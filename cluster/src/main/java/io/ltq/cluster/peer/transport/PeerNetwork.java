@@ -160,7 +160,14 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
                 maintainConnection(member, joinedBeforeSelf);
             }
         }
+        membership.reportPeerContact(
+                !reportTimes.isEmpty() && reportTimes.keySet().stream().allMatch(this::isResponding));
         progressListener.run();
+    }
+
+    private boolean isResponding(Member member) {
+        Peer<H> peer = peers.get(member);
+        return peer != null && peer.connection().getFaultDelayNanos() == 0;
     }
 
     /** A paused member's connection stays open by itself, and the requests on it would wait for the silence timeout. */
