@@ -10,8 +10,8 @@ import java.util.List;
 public final class StateRegistry implements Revertible {
     private static final int MAX_ARRAY_LENGTH = 1 << 29;
 
-    /** A longer array grows by a quarter, because the copy is allocated before any memory limit is checked. */
-    private static final int MAX_DOUBLED_LENGTH = 1 << 21;
+    /** A longer array grows by a quarter, because its unused part counts toward the memory limit. */
+    private static final int MAX_DOUBLED_LENGTH = 1 << 16;
 
     private final List<Revertible> members = new ArrayList<>();
     private long retainedBytes;

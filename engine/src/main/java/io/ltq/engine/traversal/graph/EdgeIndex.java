@@ -164,7 +164,7 @@ final class EdgeIndex {
         }
     }
 
-    private static long packEdge(int source, int symbol, int target) {
+    static long packEdge(int source, int symbol, int target) {
         return ((((long) source << SYMBOL_BITS) | symbol) << TERM_BITS) | target;
     }
 }

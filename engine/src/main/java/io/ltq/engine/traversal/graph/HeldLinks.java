@@ -12,14 +12,20 @@ import java.util.Arrays;
 final class HeldLinks {
     private static final int MAX_LINKS_PER_BUCKET = 4;
 
+    // The fields of a link.
     private static final int URL_HASH = 0;
     private static final int NEXT_LINK = 1;
-    private static final int EDGE_HIGH = 2;
-    private static final int EDGE_LOW = 3;
-    private static final int STATE = 4;
-    private static final int VISIT = 5;
-    private static final int SUPPLIER_INDEX = 6;
-    private static final int FIELD_COUNT = 7;
+    private static final int TARGET = 2;
+    private static final int ORIGIN = 3;
+    private static final int LINK_FIELD_COUNT = 4;
+
+    // The fields of an origin, which consecutive links that differ only in their target share.
+    private static final int SOURCE = 0;
+    private static final int SYMBOL = 1;
+    private static final int STATE = 2;
+    private static final int VISIT = 3;
+    private static final int SUPPLIER_INDEX = 4;
+    private static final int ORIGIN_FIELD_COUNT = 5;
 
     // The values of NEXT_LINK at the end of a chain, and in a link that is in none.
     private static final int NO_LINK = -1;
@@ -31,18 +37,16 @@ final class HeldLinks {
         void acceptLink(long edge, int state, int visit, int supplierIndex);
     }
 
-    private final IntRecords links = new IntRecords(FIELD_COUNT);
+    private final IntRecords links = new IntRecords(LINK_FIELD_COUNT);
+    private final IntRecords origins = new IntRecords(ORIGIN_FIELD_COUNT);
     private final IntArrayList removedLinks = new IntArrayList();
     private int[] buckets = {NO_LINK};
 
     void addLink(int urlHash, long edge, int state, int visit, int supplierIndex) {
         int link = links.addRecord();
         links.setField(link, URL_HASH, urlHash);
-        links.setField(link, EDGE_HIGH, (int) (edge >>> Integer.SIZE));
-        links.setField(link, EDGE_LOW, (int) edge);
-        links.setField(link, STATE, state);
-        links.setField(link, VISIT, visit);
-        links.setField(link, SUPPLIER_INDEX, supplierIndex);
+        links.setField(link, TARGET, EdgeIndex.getTarget(edge));
+        links.setField(link, ORIGIN, internOrigin(edge, state, visit, supplierIndex));
         insertLink(link);
         if (links.getSize() > MAX_LINKS_PER_BUCKET * buckets.length) {
             growBuckets();
@@ -75,14 +79,37 @@ final class HeldLinks {
     }
 
     long getRetainedBytes() {
-        return links.getRetainedBytes() + (long) Integer.BYTES * buckets.length;
+        return links.getRetainedBytes() + origins.getRetainedBytes() + (long) Integer.BYTES * buckets.length;
+    }
+
+    private int internOrigin(long edge, int state, int visit, int supplierIndex) {
+        int origin = origins.getSize() - 1;
+        if (origin < 0
+                || origins.getField(origin, SOURCE) != EdgeIndex.getSource(edge)
+                || origins.getField(origin, SYMBOL) != EdgeIndex.getSymbol(edge)
+                || origins.getField(origin, STATE) != state
+                || origins.getField(origin, VISIT) != visit
+                || origins.getField(origin, SUPPLIER_INDEX) != supplierIndex) {
+            origin = origins.addRecord();
+            origins.setField(origin, SOURCE, EdgeIndex.getSource(edge));
+            origins.setField(origin, SYMBOL, EdgeIndex.getSymbol(edge));
+            origins.setField(origin, STATE, state);
+            origins.setField(origin, VISIT, visit);
+            origins.setField(origin, SUPPLIER_INDEX, supplierIndex);
+        }
+        return origin;
     }
 
     private void consumeLink(int link, LinkConsumer consumer) {
-        long edge = ((long) links.getField(link, EDGE_HIGH) << Integer.SIZE)
-                | Integer.toUnsignedLong(links.getField(link, EDGE_LOW));
-        int visit = links.getField(link, VISIT);
-        consumer.acceptLink(edge, links.getField(link, STATE), visit, links.getField(link, SUPPLIER_INDEX));
+        int origin = links.getField(link, ORIGIN);
+        consumer.acceptLink(
+                EdgeIndex.packEdge(
+                        origins.getField(origin, SOURCE),
+                        origins.getField(origin, SYMBOL),
+                        links.getField(link, TARGET)),
+                origins.getField(origin, STATE),
+                origins.getField(origin, VISIT),
+                origins.getField(origin, SUPPLIER_INDEX));
     }
 
     private void insertLink(int link) {
