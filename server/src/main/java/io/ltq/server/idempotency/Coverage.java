@@ -1,11 +1,9 @@
 package io.ltq.server.idempotency;
 
-import com.google.common.collect.Sets;
 import io.ltq.cluster.Member;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * a removal from the cluster leaves it with no key.
  *
  * <p>Imports find nothing of a key whose registrars are all absent, as while a whole cluster starts. Their member list
- * is then kept as a <i>gap</i>, and such a key is covered only if its first use cannot have preceded the gap.
+ * is then kept as a <i>gap</i>, and such a key is covered only if its first use cannot have preceded the gap. If two of three
+ * are absent, the third may just have missed a binding, which only a strict proposal takes into account.
  */
 final class Coverage {
     /** Bounds the wait for a member that does not answer although it is not removed. */
@@ -98,12 +97,13 @@ final class Coverage {
     }
 
     /** Returns whether this node has every binding of {@code key} that was made within the last {@code maxAge}. */
-    boolean coversKey(UUID key, Duration maxAge) {
+    boolean coversKey(UUID key, Duration maxAge, boolean isStrict) {
         return Rendezvous.isRegistrar(self.nodeId(), key, idsSinceCatchUp)
                 && gaps.stream()
                         .filter(gap -> time.getNanos() - gap.startedAtNanos() < maxAge.toNanos())
-                        .noneMatch(gap ->
-                                Collections.disjoint(Rendezvous.selectRegistrars(key, gap.nodeIds()), getSourceIds()));
+                        .map(gap -> Set.copyOf(Rendezvous.selectRegistrars(key, gap.nodeIds())))
+                        .noneMatch(formerIds ->
+                                countAbsentNodes(formerIds) > (isStrict ? formerIds.size() / 2 : formerIds.size() - 1));
     }
 
     List<Import> listPendingImports() {
@@ -135,19 +135,19 @@ final class Coverage {
         idsSinceCatchUp.addAll(memberIds);
         formerIdLists.forEach(nodeIds -> gaps.add(new Gap(nodeIds, nowNanos)));
         formerIdLists = List.of(memberIds);
-        Set<String> sourceIds = getSourceIds();
         gaps.removeIf(gap -> nowNanos - gap.startedAtNanos() > GAP_LIFETIME.toNanos()
-                || Sets.difference(gap.nodeIds(), sourceIds).size()
-                        < Math.min(Rendezvous.REGISTRAR_COUNT, gap.nodeIds().size()));
+                || countAbsentNodes(gap.nodeIds())
+                        <= Math.min(Rendezvous.REGISTRAR_COUNT, gap.nodeIds().size()) / 2);
         List<Set<String>> idLists = new ArrayList<>(formerIdLists);
         gaps.forEach(gap -> idLists.add(gap.nodeIds()));
         return idLists;
     }
 
-    /** Returns the ids of this node and of the members from which it has imported. */
-    private Set<String> getSourceIds() {
-        Set<String> sourceIds = new HashSet<>(Set.of(self.nodeId()));
-        idsSinceImport.keySet().forEach(member -> sourceIds.add(member.nodeId()));
-        return sourceIds;
+    /** Counts the other nodes among {@code nodeIds} from which this one has not imported. */
+    private int countAbsentNodes(Set<String> nodeIds) {
+        Set<String> absentIds = new HashSet<>(nodeIds);
+        absentIds.remove(self.nodeId());
+        idsSinceImport.keySet().forEach(member -> absentIds.remove(member.nodeId()));
+        return absentIds.size();
     }
 }

@@ -42,6 +42,14 @@ public final class KeyRegistry implements AutoCloseable {
             CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
     private static final String NO_QUERY_ID = "";
 
+    private static final Executor REPAIR_EXECUTOR =
+            CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final int MAX_REPAIR_ATTEMPT_COUNT = 20;
+
+    /** The input of one or more ballots; see {@link Proposal}. {@code maxAge} is as of {@code startNanos}. */
+    private record Request(
+            KeyBinding binding, Set<String> staleIds, Duration maxAge, boolean isStrict, long startNanos) {}
+
     private final Registrar registrar;
     private final Duration retention;
     private final Membership membership;
@@ -87,12 +95,13 @@ public final class KeyRegistry implements AutoCloseable {
             IdempotencyKey key, String queryId, Duration timeout, Set<String> staleIds) {
         long lifetimeMillis = timeout.plus(QueryDelay.MAX_TOTAL).plus(retention).toMillis();
         KeyBinding proposed = new KeyBinding(key.digest(), queryId, time.getEpochMillis(), lifetimeMillis);
-        return repeatBallot(proposed, staleIds, ASSUMED_KEY_AGE, time.getNanos());
+        return repeatBallot(new Request(proposed, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()));
     }
 
     /** Returns the id to which {@code key} is bound, unless it is among {@code staleIds}, and binds nothing. */
     public CompletableFuture<Optional<String>> findQueryId(IdempotencyKey key, Set<String> staleIds) {
-        return holdBallot(new KeyBinding(key.digest(), NO_QUERY_ID, Long.MAX_VALUE, 0), staleIds, ASSUMED_KEY_AGE)
+        KeyBinding lookup = new KeyBinding(key.digest(), NO_QUERY_ID, Long.MAX_VALUE, 0);
+        return holdBallot(new Request(lookup, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()))
                 .thenApply(id -> id.equals(NO_QUERY_ID) ? Optional.empty() : Optional.of(id));
     }
 
@@ -100,7 +109,8 @@ public final class KeyRegistry implements AutoCloseable {
     public CompletableFuture<Boolean> recordFirstUse(UUID key, Duration age, Duration lifetime) {
         String useId = UUID.randomUUID().toString();
         KeyBinding proposed = new KeyBinding(key, useId, time.getEpochMillis(), lifetime.toMillis());
-        return repeatBallot(proposed, Set.of(), age, time.getNanos()).thenApply(useId::equals);
+        return repeatBallot(new Request(proposed, Set.of(), age, true, time.getNanos()))
+                .thenApply(useId::equals);
     }
 
     @Override
@@ -113,39 +123,60 @@ public final class KeyRegistry implements AutoCloseable {
         return registrar;
     }
 
-    private CompletableFuture<String> repeatBallot(
-            KeyBinding proposed, Set<String> staleIds, Duration ageAtStart, long startNanos) {
-        return holdBallot(proposed, staleIds, ageAtStart.plusNanos(time.getNanos() - startNanos))
-                .exceptionallyCompose(undecided -> time.getNanos() - startNanos >= BALLOT_TIMEOUT.toNanos()
+    private CompletableFuture<String> repeatBallot(Request request) {
+        return holdBallot(request)
+                .exceptionallyCompose(undecided -> time.getNanos() - request.startNanos() >= BALLOT_TIMEOUT.toNanos()
                         ? CompletableFuture.failedFuture(undecided)
                         : CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
-                                .thenCompose(unused -> repeatBallot(proposed, staleIds, ageAtStart, startNanos)));
+                                .thenCompose(unused -> repeatBallot(request)));
     }
 
-    private CompletableFuture<String> holdBallot(KeyBinding proposed, Set<String> staleIds, Duration maxAge) {
+    private CompletableFuture<String> holdBallot(Request request) {
         List<Member> members = List.copyOf(membership.getMembers());
         if (members.isEmpty()) {
             return CompletableFuture.failedFuture(Ballot.createUndecided());
         }
         List<String> registrarIds = Rendezvous.selectRegistrars(
-                proposed.key(), members.stream().map(Member::nodeId).toList());
-        Ballot ballot = new Ballot(proposed.queryId(), registrarIds.size());
-        Proposal proposal = new Proposal(proposed, Set.copyOf(staleIds), registrarIds, maxAge.toMillis());
+                request.binding().key(), members.stream().map(Member::nodeId).toList());
+        Ballot ballot = new Ballot(request.binding().queryId(), registrarIds.size());
+        Duration maxAge = request.maxAge().plusNanos(time.getNanos() - request.startNanos());
+        Proposal proposal = new Proposal(
+                request.binding(), Set.copyOf(request.staleIds()), registrarIds, maxAge.toMillis(), request.isStrict());
         members.stream()
                 .filter(member -> registrarIds.contains(member.nodeId()))
-                .map(member -> member.equals(membership.getSelf()) ? registrar : peers.apply(member))
-                .forEach(voter -> collectVote(voter, proposal, ballot));
+                .forEach(member -> collectVote(member, proposal, ballot));
         return ballot.getWinner().thenApply(KeyBinding::queryId);
     }
 
-    /** A dissenter gets the winner as well, and keeps its own: the winner may be stale, and the vote name its successor. */
-    private static void collectVote(RegistrarCalls voter, Proposal proposal, Ballot ballot) {
-        CompletableFuture<KeyBinding> vote = voter.requestVote(proposal);
-        vote.whenComplete((binding, failure) -> ballot.addVote(binding));
-        vote.thenAcceptBoth(ballot.getWinner(), (binding, winner) -> {
-            if (!binding.queryId().equals(winner.queryId()) && winner.lifetimeMillis() > 0) {
-                voter.addBinding(winner);
-            }
+    /**
+     * A registrar that dissents or does not reply is sent the winner, so that the binding outlasts any two of them. It
+     * keeps its own binding too: the winner may be stale, and a late vote name its successor.
+     */
+    private void collectVote(Member member, Proposal proposal, Ballot ballot) {
+        CompletableFuture<KeyBinding> vote = findRegistrar(member).requestVote(proposal);
+        vote.whenComplete((binding, failure) -> {
+            ballot.addVote(binding);
+            ballot.getWinner().thenAccept(winner -> {
+                if (winner.lifetimeMillis() > 0
+                        && (binding == null || !binding.queryId().equals(winner.queryId()))) {
+                    sendWinner(member, winner, MAX_REPAIR_ATTEMPT_COUNT);
+                }
+            });
         });
+    }
+
+    /** Once {@code member} has left, its successor imports the binding instead. */
+    private void sendWinner(Member member, KeyBinding winner, int attemptCount) {
+        if (attemptCount > 0 && membership.getMembers().contains(member)) {
+            findRegistrar(member).addBinding(winner).whenComplete((unused, failure) -> {
+                if (failure != null) {
+                    REPAIR_EXECUTOR.execute(() -> sendWinner(member, winner, attemptCount - 1));
+                }
+            });
+        }
+    }
+
+    private RegistrarCalls findRegistrar(Member member) {
+        return member.equals(membership.getSelf()) ? registrar : peers.apply(member);
     }
 }

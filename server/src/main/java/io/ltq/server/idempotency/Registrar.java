@@ -71,7 +71,8 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         return membership.hasLease()
                         && proposal.registrarIds()
                                 .equals(Rendezvous.selectRegistrars(proposed.key(), coverage.getMemberIds()))
-                        && coverage.coversKey(proposed.key(), Duration.ofMillis(proposal.maxAgeMillis()))
+                        && coverage.coversKey(
+                                proposed.key(), Duration.ofMillis(proposal.maxAgeMillis()), proposal.isStrict())
                 ? CompletableFuture.completedFuture(proposed)
                 : createRefusal("may lack a binding of this key");
     }

@@ -13,8 +13,10 @@ interface RegistrarCalls {
      * @param staleIds the queries that do not exist, whose bindings it replaces
      * @param registrarIds the key's registrars according to the sender
      * @param maxAgeMillis how long ago the key may have been used before
+     * @param isStrict whether the absence of two of the key's three former registrars is a gap already
      */
-    record Proposal(KeyBinding binding, Set<String> staleIds, List<String> registrarIds, long maxAgeMillis) {}
+    record Proposal(
+            KeyBinding binding, Set<String> staleIds, List<String> registrarIds, long maxAgeMillis, boolean isStrict) {}
 
     /** Asks for the keys that {@code nodeId} has among {@code members}, except those that it has among {@code importedIds}. */
     record PageRequest(String nodeId, List<Member> members, Set<String> importedIds, long position) {}

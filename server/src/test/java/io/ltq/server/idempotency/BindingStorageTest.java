@@ -119,7 +119,7 @@ class BindingStorageTest {
     }
 
     private static void proposeBinding(Registrar registrar, KeyBinding binding, Set<String> staleIds) {
-        registrar.requestVote(new Proposal(binding, staleIds, List.of(SELF.nodeId()), 0));
+        registrar.requestVote(new Proposal(binding, staleIds, List.of(SELF.nodeId()), 0, false));
     }
 
     private static KeyBinding createBinding(int key, String queryId) {

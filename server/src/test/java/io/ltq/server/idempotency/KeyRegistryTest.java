@@ -121,6 +121,37 @@ class KeyRegistryTest {
     }
 
     @Test
+    void registrarThatMissedProposalGetsItLater() throws IOException {
+        startCluster("a", "b", "c", "d");
+        voteGates.put("c", CompletableFuture.failedFuture(new IOException("connection reset")));
+        bindKey("d", "first").join();
+        voteGates.remove("c");
+        RegistrarCalls.PageRequest request =
+                new RegistrarCalls.PageRequest("c", nodes.get("c").members(), Set.of(), 0);
+        await().until(() -> !nodes.get("c")
+                .registry()
+                .getRegistrar()
+                .readPage(request)
+                .join()
+                .bindings()
+                .isEmpty());
+        stopNodes("a", "b");
+
+        assertThat(bindKey("d", "second").join()).isEqualTo("first");
+    }
+
+    @Test
+    void refusesOldProofWhoseOnlyRemainingRegistrarMissedIt() throws IOException {
+        startCluster("a", "b", "c", "d");
+        voteGates.put("c", new CompletableFuture<>());
+        assertThat(spendProof("a", KEY, Duration.ZERO).join()).isTrue();
+        stopNodes("a", "b");
+        voteGates.remove("c");
+
+        assertUnavailable(spendProof("c", KEY, Duration.ofSeconds(1)));
+    }
+
+    @Test
     void registrarsWithoutLeaseAbstain() throws IOException {
         startCluster("a", "b", "c");
         Stream.of("a", "b").forEach(nodeId -> nodes.get(nodeId).membership().leaseHeld = false);
@@ -149,8 +180,11 @@ class KeyRegistryTest {
         startCluster("a", "b", "c", "d", "e");
         stopNodes("a", "b", "c");
         UUID otherKey = findKeys(Set.of("a", "b", "d")).findFirst().orElseThrow();
-        assertThat(spendProof("d", otherKey, KeyRegistry.ASSUMED_KEY_AGE).join())
-                .isTrue();
+        assertThat(nodes.get("d")
+                        .registry()
+                        .bindKey(new IdempotencyKey(otherKey), "other", LIFETIME, Set.of())
+                        .join())
+                .isEqualTo("other");
         assertUnavailable(bindKey("d", "early"));
 
         clock.advanceTime(KeyRegistry.ASSUMED_KEY_AGE);
@@ -214,7 +248,8 @@ class KeyRegistryTest {
                 new KeyBinding(unusedKey, "", 0, 0),
                 Set.of(),
                 Rendezvous.selectRegistrars(unusedKey, nodes.keySet()),
-                0);
+                0,
+                false);
         await().until(() -> Stream.of(nodeIds)
                 .noneMatch(nodeId -> nodes.get(nodeId)
                         .registry()
