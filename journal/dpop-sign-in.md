@@ -52,4 +52,9 @@ issuer refuses all tokens rather than making the cluster anonymous.
 
 ## One registry
 
-The [independent check](independent-check.md#feeds-keys-and-sign-in) reused proofs after restarts. They are now stored and handed over with the idempotency keys.
+The [independent check](independent-check.md#feeds-keys-and-sign-in) reused proofs after restarts. They are now stored and [imported](idempotency-keys.md#catching-up) with the idempotency keys.
+
+## The Java client and the command
+
+`ltq-api` has no JOSE library, so it only defines `SignIn`, and `DpopSignIn` reuses the fetcher's signer and token client. A second signer on the JDK's
+classes would have spared programs the dependency on `ltq-fetch`. The command needs `--sign-in`, because `--credential-file` alone has always made an anonymous query.

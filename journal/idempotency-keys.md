@@ -32,9 +32,9 @@ would hide even the round trip, but each repetition would then spend permits of 
 **The id is known before the query is.** A simultaneous request learns the id from the registrars while its executor is still starting it. The
 directory would have taken that for an abandoned log of its own node, and fenced the ledger of all its queries. A lookup now waits for a start in progress.
 
-**Majority, then age.** Two of three agreeing replies decide, so a paused registrar delays nothing. With a three-way split, or one registrar down and one
-empty, there is no majority and the oldest proposal wins. A single deciding registrar with two backups was simpler, but answers "new" whenever it has just joined.
-The winner is written back over the losers, which would otherwise win after one crash.
+**Majority, then age.** Two of three agreeing replies decide, so a paused registrar delays nothing. Without
+a majority the oldest binding wins, but a proposal never wins that way while a vote is missing. A single deciding registrar with two backups was simpler, but answers "new" whenever it has just joined.
+The winner is also sent to the registrars that named another.
 
 **Fewer than two replies are 503.** Starting the query anyway would keep availability, but silently break the promise in just the faults that it is for.
 
@@ -54,7 +54,33 @@ Three local nodes on a machine that others used heavily, so this is only a guide
 
 The run does not resolve the round trip itself, probably because the first row waits for a paced commit either way. It was not measured on separate machines or under load.
 
+## Catching up
+
+The first design pushed bindings to their new registrars and let those vote at once. Two that joined together outvoted the one with the
+binding, and the handover never replaced what they had stored; see [the independent check](independent-check.md#feeds-keys-and-sign-in).
+
+| Option; only the last was built | Assessment |
+| --- | --- |
+| A new node abstains for a fixed time | Too short for a large table, and an outage of that length in every cold cluster |
+| It abstains on proofs older than its start | Keys have no age, and a proof's `iat` may lie two minutes ahead |
+| Ask every member during a change | A dead member blocks all keys until its removal |
+| **A registrar imports from every member, and abstains on the keys that it gained until then** | The receiver knows what it lacks. A join costs the others no abstention |
+
+A source answers an import only with the importer's member list, and votes only with the proposer's registrars, so a former majority cannot bind
+a key afterwards. The forward port now opens before the join completes: a joining node had been a silent registrar for 5 s.
+
+**Several bindings per key.** An import must merge a restarted node's stale binding with its successor, and a race's loser with its winner. "Older wins" is wrong
+for the first and "newer wins" for the second. So a registrar keeps both, and only a lookup in the log removes one. That also rules out the late vote that
+restored a stale binding. It exposed a retry loop: a call forwarded to a stale query's node got 503 for 3 s, since the first node never asked the registrars again.
+
+**Absent registrars.** After a restart of all nodes, the first ones have caught up with each other and still lack most keys. So each stores its member list. A key
+whose three former registrars are absent waits up to 30 s, and a proof is refused if it is older than the absence of two. For keys, two would be safer too, but would refuse half of
+all new keys for 30 s when two of four nodes fail, and a quarter when one of three zones does. With three it is 4% for the zone. These shares are computed.
+
+**The third copy.** CHECK
+
 ## Limits
 
-A second query can start if two of a key's three registrars lack its binding: after a power loss of both, after eviction from a full table, or in the tenth of a second
-between two nodes joining together and the handover. A key lasts for `timeoutMs`, the retention period and two minutes, so it can expire before a query that was resumed much later.
+[The guarantees](../docs/guarantees.md#keys-and-proofs) state them. The journal is not synced, because a sync would delay the appends behind it, which a crash then loses.
+Waiting for the third registrar's reply would cover two crashes beside a stalled third node, but put every paused node on the path of new queries.
+A key lasts for `timeoutMs`, the retention period and five minutes, so it can expire before a query that was resumed much later.

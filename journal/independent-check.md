@@ -144,9 +144,9 @@ Eleven arrivals at one pod spanned at least 1,017 ms. 43 entries were skipped wi
 | --- | --- |
 | A sign-in during a drain got 500 | Now 503 |
 | Spent proofs were forgotten when their registrars restarted or changed: 133 of 1,372 reuses passed | Proofs now share the stored registry of keys. 21 of 1,426 passed, in a run with two double restarts |
-| A late vote could write a stale key binding over its successor at every registrar | Only that vote's registrar is corrected. Found by reading the code; no test reproduces it |
-| Two nodes that join together outvote a key's or proof's registrar until the handover | **Open.** 14 of 2,620 repeated keys started a second query, 6 of 942 other bodies were accepted, and 1 of 1,185 simultaneous pairs ran twice while two nodes were down |
-| While two of four nodes start, calls with a key or proof get 503 for about 5 s | **Open** |
+| A late vote could write a stale key binding over its successor at every registrar | Only that vote's registrar is corrected. Found by reading the code; `KeyRegistryTest` now has the case |
+| Two nodes that join together outvote a key's or proof's registrar until the handover | Registrars now [catch up](idempotency-keys.md#catching-up) first; this check has not run since. Before, 14 of 2,620 repeated keys started a second query, 6 of 942 other bodies were accepted, and 1 of 1,185 simultaneous pairs ran twice while two nodes were down |
+| While two of four nodes start, calls with a key or proof get 503 for about 5 s | A joining node now serves as a registrar |
 
 Making a new node wait for the handover before it votes was tried and dropped. No reused proof passed, but 57 of 2,648 keys ran twice, before the correction of late votes.
 Timeouts of healthy documents in one run disappeared once each origin of the check had its own process.

@@ -1,20 +1,20 @@
 // The command lines of the measured engines and of ltq's tools.
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { join } from "node:path";
 
 const HOME = join(import.meta.dirname, "..", "..");
 export const LTQ = join(HOME, "bin", "ltq");
 
-export function createJavaCommand(mainClass, ...args) {
+export function createJavaCommand(...args) {
   const java = process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin", "java") : "java";
-  const classPath = `${HOME}/cli/target/lib/*:${import.meta.dirname}/target`;
-  return [java, `@${HOME}/bin/jvm.options`, "-cp", classPath, mainClass, ...args];
+  const classPath = `${HOME}/cli/target/lib/*:${import.meta.dirname}/target/runners.jar`;
+  return [java, `@${HOME}/bin/jvm.options`, "-cp", classPath, ...args];
 }
 
 // Each engine is a function from a process's first query to its command line. `pods` has the `origins` that the engine
 // may read, the `podPath` and the `requestRate` per pod.
 
-export function createEmbeddedEngine({ origins, podPath, requestRate }) {
+export function createEmbeddedEngine({ origins, podPath, requestRate }, ...javaOptions) {
   const policy = {
     podPatterns: origins.map((origin) => origin + podPath),
     allowedOrigins: origins,
@@ -23,7 +23,16 @@ export function createEmbeddedEngine({ origins, podPath, requestRate }) {
     http2Origins: [],
     allowedOriginsOnly: true,
   };
-  return () => createJavaCommand("LtqRunner", JSON.stringify(policy), requestRate);
+  return () => createJavaCommand(...javaOptions, "LtqRunner", JSON.stringify(policy), requestRate);
+}
+
+/** Has the JVM options that docs/apps/clients.md gives for a short program. `trainingQuery` fills the cache; needs JDK 25. */
+export function createCachedEmbeddedEngine(pods, trainingQuery) {
+  const cacheFile = join(import.meta.dirname, "target", "runner.aot");
+  const commonOptions = ["-XX:TieredStopAtLevel=1", "-Xlog:disable"];
+  const [java, ...args] = createEmbeddedEngine(pods, ...commonOptions, `-XX:AOTCacheOutput=${cacheFile}`)();
+  execFileSync(java, args, { input: JSON.stringify(trainingQuery), stdio: ["pipe", "ignore", "inherit"] });
+  return createEmbeddedEngine(pods, ...commonOptions, `-XX:AOTCache=${cacheFile}`);
 }
 
 /** Runs one anonymous query per process. */

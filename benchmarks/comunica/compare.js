@@ -4,7 +4,13 @@ import { readFileSync } from "node:fs";
 import { basename } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { createCommandEngine, createComunicaEngine, createEmbeddedEngine, createJavaCommand } from "./commands.js";
+import {
+  createCachedEmbeddedEngine,
+  createCommandEngine,
+  createComunicaEngine,
+  createEmbeddedEngine,
+  createJavaCommand,
+} from "./commands.js";
 import { EngineProcess } from "./engine-process.js";
 import { startSimulator } from "./simulator.js";
 
@@ -74,12 +80,17 @@ async function prepareSolidBench(queryFiles) {
     return { name: basename(file, ".rq"), sparql, seed, rule: "solid" };
   };
   const pods = describePods(simulator, podPath);
+  const sparql = "SELECT DISTINCT ?s { ?s a ?type ; ?p ?o FILTER (isIRI(?o)) } ORDER BY ?s";
+  const trainingQuery = { ...readQuery(queryFiles[0]), sparql, rule: "none" };
+  const cachedEngine = options.engines?.includes("embedded-aot") && createCachedEmbeddedEngine(pods, trainingQuery);
+  await simulator.takeReport();
   return {
     simulator,
     queriesByProcess: queryFiles.map((file) => [readQuery(file)]),
     enginesByName: {
       command: createCommandEngine(pods),
       embedded: createEmbeddedEngine(pods),
+      ...(cachedEngine && { "embedded-aot": cachedEngine }),
       comunica: createComunicaEngine(pods, "solidbench"),
       "comunica-default": createComunicaEngine(pods),
     },
