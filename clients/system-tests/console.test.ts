@@ -73,6 +73,8 @@ test("renders the demo's homepage in the server's order, and stores no token", a
 test("every example has rows for the token's user, and fits a narrow screen", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
   await page.setViewportSize({ width: 390, height: 1400 });
+  const [examples, history] = await Promise.all(["#examples", "#history"].map((id) => page.locator(id).boundingBox()));
+  assert.equal(history?.y, examples?.y, "expected the editor's toolbar on one line");
   const [, ...titles] = await page.locator("#examples option").allTextContents();
   assert.notEqual(titles.length, 0);
   for (const title of titles) {
