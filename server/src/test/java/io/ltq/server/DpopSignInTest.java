@@ -17,7 +17,6 @@ import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
-import io.ltq.cluster.Member;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
@@ -139,16 +138,12 @@ class DpopSignInTest {
 
     @Test
     void rejectsReusedProofsWhileSeveralNodesJoinTogether() {
-        List<Member> joiningMembers =
-                Stream.generate(() -> cluster.startNode().member()).limit(3).toList();
-        cluster.members.removeAll(joiningMembers);
-        List<String> proofs = Stream.generate(this::createProof).limit(20).toList();
-        proofs.forEach(
-                proof -> assertThat(submitQuery(node, token, proof).status()).isEqualTo(201));
+        String proof = createProof();
+        assertThat(submitQuery(node, token, proof).status()).isEqualTo(201);
 
-        cluster.members.addAll(joiningMembers);
-
-        proofs.parallelStream().forEach(proof -> assertRejected(proof, "used before"));
+        for (TestNode joining : cluster.startJoiningNodes(node)) {
+            submitQuery(joining, token, proof).assertProblem(ErrorCode.INVALID_TOKEN, "used before");
+        }
     }
 
     @Test

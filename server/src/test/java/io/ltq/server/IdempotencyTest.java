@@ -94,20 +94,15 @@ class IdempotencyTest {
 
     @Test
     void keepsKeysWhileSeveralNodesJoinTogether() {
-        List<TestNode> joiningNodes = startNodes(3);
-        List<Member> joiningMembers =
-                joiningNodes.stream().map(TestNode::member).toList();
-        cluster.members.removeAll(joiningMembers);
-        List<String> keys =
-                IntStream.range(0, 20).mapToObj(index -> key + index).toList();
-        keys.forEach(usedKey -> getLocation(client.runQuery(selectValues("3"), HEADER, usedKey)));
+        String location = getLocation(runQuery(client));
 
-        cluster.members.addAll(joiningMembers);
-
-        keys.parallelStream()
-                .forEach(usedKey -> client.runQuery(selectValues("2"), HEADER, usedKey)
-                        .assertProblem(ErrorCode.IDEMPOTENCY_KEY_REUSED, "another body"));
-        assertThat(cluster.pods.contexts).hasSize(keys.size());
+        for (TestNode joining : cluster.startJoiningNodes(nodes.get(0))) {
+            assertThat(getLocation(runQuery(joining.client()))).isEqualTo(location);
+            joining.client()
+                    .runQuery(selectValues("2"), HEADER, key)
+                    .assertProblem(ErrorCode.IDEMPOTENCY_KEY_REUSED, "another body");
+        }
+        assertThat(cluster.pods.contexts).hasSize(1);
     }
 
     @Test

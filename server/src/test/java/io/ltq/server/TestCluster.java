@@ -66,10 +66,20 @@ final class TestCluster implements AutoCloseable {
         return startNode(null);
     }
 
+    /** Starts two nodes that have {@code peer} and each other as members, while no other node has learned of them. */
+    List<TestNode> startJoiningNodes(TestNode peer) {
+        List<Member> ownMembers = new CopyOnWriteArrayList<>(List.of(peer.member()));
+        return List.of(startNode(null, ownMembers), startNode(null, ownMembers));
+    }
+
     TestNode startNode(ClusterCertificates certificates) {
+        return startNode(certificates, members);
+    }
+
+    private TestNode startNode(ClusterCertificates certificates, List<Member> nodeMembers) {
         int port = TestPorts.reserveRange();
         Member self = new Member("node-" + port, 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port);
-        Membership membership = new FakeMembership(self, members);
+        Membership membership = new FakeMembership(self, nodeMembers);
         Readiness readiness = new Readiness(membership, () -> true);
         ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(loop::shutdownNow);
@@ -121,7 +131,7 @@ final class TestCluster implements AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        members.add(self);
+        nodeMembers.add(self);
         return new TestNode(
                 self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
     }
