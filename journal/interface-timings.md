@@ -173,3 +173,18 @@ Elapsed seconds for 200,000 triples through `/sparql`: the last four of nine alt
 | Own writer (kept) | 0.95, 1.03, 0.94, 1.00 | 19.1 MB |
 
 The response grows because each property declares its namespace. Declaring them at the root would need a table, and parsers limit an element's attributes.
+
+### The hub's throttle
+
+The clients were not the cause. A node of two cores gives very large queries 10,000 units of work a second, and this hub has 116,000, which is the 11.7 s of every
+interface. The window grows only with the cluster's mean fill, which one query does not raise. While the cluster has no foreground work, a node now also gets the mean
+rate that its peers leave unused. Lending beside foreground work was not tried, since the first seconds of a hub burst already strain the homepages' bounds.
+
+One series each, of two rounds of three interfaces, with seed 48212 on JDK 25. The simulator and three nodes shared 4 cores of a busy machine.
+
+| | First query | The other five | Throttle, in the fourth |
+| --- | --- | --- | --- |
+| Before | 33.2 | 14.0-15.6 | 6.1 |
+| After | 26.9 | 10.2-11.1 | 2.0 |
+
+f72c94a took 120 and 51 s for its first two queries on those cores, so it gives no comparison.

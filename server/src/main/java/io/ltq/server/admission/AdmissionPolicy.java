@@ -140,6 +140,10 @@ final class AdmissionPolicy {
 
     private LoadSample sample = new LoadSample(0, 0, 0, 0, 0);
     private int nodeCount = 1;
+
+    /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
+    private double idlePeerRate;
+
     private LoadReport cluster = new LoadReport(0, 0, 0, Load.NONE, Load.NONE);
 
     AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
@@ -252,6 +256,12 @@ final class AdmissionPolicy {
                 Stream.concat(Stream.of(createReport()), peerReports.stream()).toList();
         nodeCount = reports.size();
         cluster = LoadReport.average(reports);
+        idlePeerRate = peerReports.isEmpty() || cluster.foreground().work() > 0
+                ? 0
+                : Math.max(
+                        0,
+                        getWindowRate()
+                                - LoadReport.average(peerReports).background().work() / FLIGHT_SECONDS);
         window.recordLoad(
                 seconds,
                 cluster,
@@ -291,9 +301,9 @@ final class AdmissionPolicy {
         return window.getSize() / (FLIGHT_SECONDS + REFILL_SECONDS);
     }
 
-    /** Returns the documents per second that are left for this node's very large queries. */
+    /** Returns the documents per second that are left for this node's very large queries, whose fetches all nodes share. */
     synchronized double getSpareRate() {
-        double unusedRate = getWindowRate() - (double) inFlight.getCompetingWork(true) / FLIGHT_SECONDS;
+        double unusedRate = getWindowRate() + idlePeerRate - (double) inFlight.getCompetingWork(true) / FLIGHT_SECONDS;
         return Math.max(MIN_THROTTLED_SHARE * getWindowRate(), unusedRate * window.getHeadroom());
     }
 

@@ -203,6 +203,19 @@ class AdmissionPolicyTest {
     }
 
     @Test
+    void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0);
+        AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
+        policy.recordSample(sample, List.of(peer.createReport()));
+        assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
+
+        peer.admitQuery(createSubmission("alice"));
+        policy.recordSample(sample, List.of(peer.createReport()));
+
+        assertThat(policy.getSpareRate()).isEqualTo(policy.getWindowRate());
+    }
+
+    @Test
     void slowsVeryLargeQueriesToATenthOfTheRateWhileOtherWorkWaits() {
         assertThat(policy.getSpareRate()).isEqualTo(policy.getWindowRate());
 
