@@ -47,8 +47,7 @@ In the last row the first of 20 posts loses against the first of thousands. Thro
 
 Compiling takes about 4 ms instead of 2. The guess that the executor would get much cheaper was wrong: its cost is the posts, each in a slice with cold
 caches, and not the likes. The gain is in the requests. Where there is little to prune, guards are a loss for the executor: 31 ms instead of
-12-14 ms in `few-reactions`, in a later and slower series of runs. Three of the eight guards follow backward chains and never release anything here. Deferring a
-guard until the walk holds a link of its last step is the next thing to try.
+12-14 ms in `few-reactions`, in a later and slower series of runs. [demand-guard-cost.md](demand-guard-cost.md) continues from here.
 
 The hub first failed with `memory_limit_exceeded`: 47,000 posts bring some 600,000 links that stay held.
 
@@ -69,3 +68,6 @@ The hub first failed with `memory_limit_exceeded`: 47,000 posts bring some 600,0
 
 About one random query in 250 fails the verifier under `query` too. Of 19 examined, 12 point to ARQ's optimizer: its reference evaluator
 has the engine's number of rows. Six have MINUS or a sliced subquery inside EXISTS, and one an inverted sequence; ARQ's two evaluators both differ from the engine there.
+
+A later run of about 2,600 queries had eight such failures, with the same pattern: in four the reference evaluator has the engine's rows, and three have MINUS or a sliced subquery
+inside EXISTS. The eighth has `?a ^(:p/:r*) ?b`; written as `?b :p ?mid . ?mid :r* ?a`, the reference evaluator has the engine's rows too.
