@@ -113,9 +113,11 @@ Of 101,060 terms written as TSV, Jena could not read ten. Nine were ill-formed d
 | `ClusterAdmissionTest.givesAGreedyUser...` | The greedy user may get 40% of the capacity, not 35% | Justified: it gets 39%, and the bounds on the other users are the same |
 | `AdmissionPolicyTest.refusesComputation...` | Two queries of 250 ms close admission, not two of 50 ms | Looser, following the rule that allows 0.4 s of computation per loop. The old case fails |
 | `PromiseChecker` | Requests in a paused server's buffers were counted per sender | That hid a real excess, which is now fixed. It counts per pod again, and allows the standby permits only from the third owner within one pause |
-| `HotPodTest` | No round is repeated, and one at 1,000 queries a second is a warm-up | Stricter. It passed at a load average of about 50 on 32 cores |
+| `HotPodTest` | No round is repeated, and one at 1,000 queries a second is a warm-up | Stricter, but it needs idle cores; see below |
 | `MembershipProtocolTest` | The first permits return 0.3-0.4 s sooner, and the others one reduced lease later | Follows the protocol; both stages are still bounded |
 | `IdempotencyTest`, `DpopSignInTest` | They wait until the registrars have imported their keys before one becomes unreachable | Follows the rule that a registrar abstains until then. New cases cover joins without that wait |
+| The same two, with joining nodes | One key at two nodes that no other node knows yet, instead of twenty keys after a join | As strict: the imports now certainly come after the key's use |
+| `KeyRegistryTest` | After three nodes fail, an unaffected key is bound, where a proof was spent | Follows the stricter rule for old proofs, which has its own case |
 | `QueryRoutingTest`, `BindingStorageTest`, `LargeDocumentTest`, `NodeFailureTest`, `PacketDelayTest`, `RestartTest` | New signatures and cases | As strict or stricter |
 
 `SharingTest.fetchesPopularDocumentOncePerLifetimeOnBusyNode` had failed once. A URL's hash code included an enum's, which varies by process, and so did
@@ -124,3 +126,7 @@ the collisions in `UrlHistory`. With 60 random values in its place the test fail
 A full run at 4ded3c8, on a machine with a load average of up to 100, failed two tests. Both were defects of the system:
 `PartitionTest` found [starvation at a saturated pod](permit-order.md#starvation-by-repeated-reads), and `ExhaustionTest` an
 [`OutOfMemoryError`](request-expansion.md#evicted-bodies-still-filled-the-heap).
+
+**Open: `HotPodTest` measures the machine.** Its last round must accept 1,000 queries a second without `busy`. It passed in that run, and failed in two later ones
+with 9-51% refused. In the second of those, 50 to 200 threads were runnable on 32 cores, tasks waited up to 36 ms for a query loop in those rounds, and admission shrank its window
+as it should. No promise was broken. The test is unchanged.
