@@ -104,6 +104,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 
 - [Fault testing](fault-testing.md)
 - [Simulating the whole cluster](cluster-simulation.md)
+- [Fewer duration constants](duration-constants.md)
 - [Independent check](independent-check.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 - [A soak test that fits in CI](soak-test.md)

@@ -38,21 +38,14 @@ probably cover the other four: read evidence, the user timeout, and a round trip
 **Working pods timed out after a node's partition,** in 6 of the first 200 seeds. The two that were examined used HTTP/1.1. A server
 retransmits a lost response with exponential backoff, so it arrives seconds after the path works again, while a keepalive probe is
 answered at once. Such a request is now repeated if the node lacked its lease while it was open. A stalled HTTP/1.1 pod therefore costs
-a second timeout after a lease loss. After the change, seeds 0 to 799 passed, including one that had skipped documents at its deadline.
+a second timeout after a lease loss, [unless all peers respond](failover.md#an-election). After the change, seeds 0 to 799 passed, including one that had skipped documents at its deadline.
 
 **A paused server and a change of owner together exceeded the limit,** in 2 of 20 seeds. The server read the requests of both
 owners at once. The checker first counted such requests per sender; since [the fix](permit-handover.md#a-paused-server) it counts per pod.
 
 **A slow node skipped a working pod,** in 1 of 200 seeds. Its packets to the pods were delayed by 2.3 s, and it began a read probe
-0.5 s after it had begun to count that probe's silence. The silence now starts with the probe.
+0.5 s after it had begun to count that probe's silence. The silence now starts with the probe. Another seed, with a delay of 2.8 s, showed that
+a probe was replaced after 3 s although 3.2 s of silence are tolerated, so that a round trip between the two never counted. Both are now 3.2 s.
 
 A delay of 2.2 s only between one owner and the pods made a query reach its deadline. The node cannot tell that from slow pods, and the
 label is right, so the checker allows `deadline` there.
-
-## Duration constants
-This counts 185 at f72c94a and 165 now, against a target of half. Most of the rest are separate timeouts, intervals and retentions.
-
-```sh
-git grep -E 'static final (Duration \w+|(long|int|double) \w*(NANOS|MICROS|MILLIS|MS|SECONDS|TICKS)) =|^ +(Duration [A-Z_]+|long [A-Z_]+NANOS) =' \
-  -- {fetch,cluster,server}/src/main | wc -l
-```

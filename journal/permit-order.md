@@ -77,3 +77,4 @@ The loop had taken a second without new demand for idleness, and slowed its time
 **The default cannot reach 9.5.** A client knows only that a request arrived between its write and its response. A pod that takes 400 ms to
 answer looks exactly like one whose proxy, or whose own stalled process, read the request 380 ms late. Any release before the response plus
 a second therefore lets an eleventh request into some second at such a pod. The bound is 10 / (1.005 s + mean response time), 8.23 here.
+Capping the wait at the confirmation plus the 0.5 s that a server is assumed to need would affect only the slowest 1% of responses.

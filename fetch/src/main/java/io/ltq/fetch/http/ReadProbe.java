@@ -26,7 +26,8 @@ final class ReadProbe extends Evidence {
     /** Whether the latest probe succeeded. Completing it closes that probe's connection. */
     private CompletableFuture<Boolean> outcome = CompletableFuture.completedFuture(false);
 
-    private long nextProbeNanos;
+    /** From when the current step of the latest probe has waited; -1 if a new probe is due. */
+    private long stepStartNanos = -1;
     /** Whether a probe has connected since the last success. Connecting again is no progress. */
     private boolean connected;
 
@@ -37,7 +38,8 @@ final class ReadProbe extends Evidence {
 
     /** Starts a probe if the previous one has succeeded or its connection, or the reply after that, has taken too long. */
     void continueProbing(long nowNanos) {
-        if (nowNanos < nextProbeNanos) {
+        // A step that ends within the tolerated transit time must still be able to count as progress.
+        if (stepStartNanos >= 0 && nowNanos - stepStartNanos < SILENCE_NANOS + TRANSIT_NANOS) {
             return;
         }
         cancelProbe();
@@ -58,7 +60,7 @@ final class ReadProbe extends Evidence {
     }
 
     private void startProbe(long startNanos) {
-        nextProbeNanos = startNanos + SILENCE_NANOS;
+        stepStartNanos = startNanos;
         // A busy event loop may start the first probe late, which is no silence of the server.
         if (!isReactionDue()) {
             expectReaction(startNanos);
@@ -93,7 +95,7 @@ final class ReadProbe extends Evidence {
 
     private void awaitReply(DuplexChannel channel, CompletableFuture<Boolean> current) {
         long nowNanos = client.clock.updateTime();
-        nextProbeNanos = nowNanos + SILENCE_NANOS;
+        stepStartNanos = nowNanos;
         if (!connected) {
             connected = true;
             expectReaction(nowNanos);
@@ -105,7 +107,7 @@ final class ReadProbe extends Evidence {
     private void recordSuccess(long startNanos) {
         long nowNanos = client.clock.updateTime();
         recordRoundTrip(startNanos, nowNanos);
-        nextProbeNanos = nowNanos;
+        stepStartNanos = -1;
         connected = false;
     }
 

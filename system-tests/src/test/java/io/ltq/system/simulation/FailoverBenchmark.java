@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 final class FailoverBenchmark {
     private static final int SERVER_COUNT = 8;
     private static final int PODS_PER_QUERY_RATE = 5000;
+    private static final Duration INITIAL_HANDOVER_TIME = Duration.ofSeconds(15);
     private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(10);
     private static final Duration ELECTION_DURATION = Duration.ofSeconds(4);
     private static final Duration CLIENT_SILENCE_TIMEOUT = Duration.ofMillis(1500);
@@ -146,6 +147,7 @@ final class FailoverBenchmark {
     /** Returns the queries that were running at the fault, in the order of submission. */
     private List<Sample> runFault(Fault fault) {
         cluster.startNodes();
+        cluster.simulation.runFor(INITIAL_HANDOVER_TIME);
         submitQueries();
         cluster.simulation.runFor(LOAD_BEFORE_FAULT.plusMillis(arrivalRandom.nextInt(1000)));
         List<SimulatedClient> running =
