@@ -124,6 +124,49 @@ A homepage has about two requests to stalled pods at each node, so the p99 is th
 - An overdue request's permit could be lent to its executor, which would repeat the request before the owner's lease ends. That reaches 3 s only for
   a kill and only in the model, and adds senders that the successor's held-back permit does not cover.
 
+## Measured in the cluster simulation
+
+`FailoverBenchmark`, in the system tests, runs the real nodes against the reference world on the simulated clock, with and without a fault, and compares
+the ends of the same queries. With the arguments `6 10 12 4 2 KILL PAUSE`, six nodes serve 10 homepages a second of 880 documents over HTTP/2, so a lost node has
+the share of a query that one of 60 has of a full homepage. CPU time is nearly free, the hub is left out, and the last timeout of a small homepage has less slack.
+Added seconds as median / p90 / p99, for four seeds: about 175 queries on other nodes and 30 resumed ones, so each p99 is nearly a maximum.
+
+| Variant | Kill, others | Kill, resumed | Pause, others | Pause, resumed |
+| --- | --- | --- | --- | --- |
+| Current | 2.0 / 3.8 / 4.6 | 2.9 / 4.6 / 5.3 | 2.2 / 4.1 / 4.7 | 3.3 / 4.9 / 6.3 |
+| Without the wait for [a paused server](permit-handover.md#a-paused-server) | 2.0 / 3.8 / 4.5 | 3.2 / 4.9 / 5.7 | | |
+| Unsafe, as a bound: no 1 s window, and removal after 0.8 s | 1.3 / 3.0 / 3.5 | 2.4 / 4.6 / 5.4 | 1.5 / 3.3 / 3.8 | 2.7 / 4.7 / 6.2 |
+
+So **3 s is missed, and tuning the lease cannot reach it**. A true `timeout` needs one observer that has waited for 3 s. If that observer is lost, the added time
+is the age of its request plus the time until another node sends it. The second request must therefore start within 3 s of the first. These designs were compared on paper:
+
+| Design | Verdict |
+| --- | --- |
+| Add up the silences that both owners saw, with or without a probe of another document | Dishonest: a pod that always needs 2.3 s would fail because of the engine's fault |
+| The owner tells the executor that the pod has recently timed out, and the loss of the owner then gives `pod_unavailable` | Honest, but it covers neither a pod without another recent visitor nor a slow document |
+| A standby node always repeats requests that are older than 1.3 s | Meets the target for queries on other nodes. It costs about 2% more requests at all times, on unbatched connections, and most go to failing pods |
+| The owner borrows its 8th to 10th permit from the standby, per pod. Executors turn to the standby after 0.3 s of silence | About 3 s by the rows above, and no loss of rate. The best candidate, but a second lease protocol on the path of every burst |
+
+None was built. Half of the resumed queries lose over 3 s too, which at 60 nodes is nearly the whole 1% that the target allows.
+
+## An election
+
+No node has a lease during an election. Each then took an unanswered HTTP/1.1 request for a possible victim of its own network, and repeated it after its timeout. It now
+does so only if a peer is silent or slow too. With the coordinators unreachable for 4 s (`6 10 12 2 1 ELECTION`, 116 queries), the added time fell from
+4.3 / 5.9 / 6.3 s to 0.0 / 4.0 / 5.2 s. HTTP/2 never had the repetition: 0.1 / 4.1 / 5.0 s. Why the tail exceeds the outage was not established.
+
+The guess for the 7.8 s on 60 machines was that all nodes reconnect to all coordinators at once. To test it, one JVM on three cores ran the memberships of many nodes over TLS,
+and the leader of three coordinator processes was killed. Other load ran on the machine.
+
+| Memberships | Reconnection | New leader, s | Leases back, median / maximum, s |
+| --- | --- | --- | --- |
+| 30 | All sessions at once (current) | 0.7 | 1.1 / 1.4 |
+| 36, two runs | The same | 0.9; 0.8 | 2.3 / 3.0; 2.9 / 7.5 |
+| 36, two runs | One attempt at a time, and spare sessions 2 s later | 1.2; 1.2 | 2.5 / 3.1; 2.6 / 3.2 |
+| 60, two runs | All at once | 1.2; 1.4 | Over 7 |
+
+Reconnecting does take longer than the election, but the clients' shared cores exaggerate that, and pacing showed no clear gain. It was not kept.
+
 ## What is left
 
 The slowest queries were mostly those that ran on the lost node, a quarter of all here and 1.7% at 60 nodes. They traverse
