@@ -30,6 +30,12 @@ tests:
       - {series: 'ltq_documents_read_total', values: 0+60x10}
       - {series: 'ltq_ready{instance="n0"}', values: 1x10}
       - {series: 'ltq_ready{instance="n1"}', values: 0x10}
+      - {series: 'ltq_fetch_response_seconds_bucket{le="0.128"}', values: 0+60x10}
+      - {series: 'ltq_fetch_response_seconds_bucket{le="0.256"}', values: 0+120x10}
+      - {series: 'ltq_fetch_response_seconds_bucket{le="+Inf"}', values: 0+120x10}
+      - {series: 'ltq_fetch_permit_wait_seconds_bucket{le="0.512"}', values: 0+60x10}
+      - {series: 'ltq_fetch_permit_wait_seconds_bucket{le="1.024"}', values: 0+120x10}
+      - {series: 'ltq_fetch_permit_wait_seconds_bucket{le="+Inf"}', values: 0+120x10}
     promql_expr_test:
       - expr: round(dashboard * 1000) / 1000
         eval_time: 10m
@@ -50,3 +56,7 @@ tests:
           - {labels: '{query="8B"}', value: 0.125}
           - {labels: '{query="9A"}', value: 20000}
           - {labels: '{query="10A"}', value: 1}
+          - {labels: '{query="11A"}', value: 0.128}
+          - {labels: '{query="11B"}', value: 0.253}
+          - {labels: '{query="12A"}', value: 0.512}
+          - {labels: '{query="12B"}', value: 1.014}

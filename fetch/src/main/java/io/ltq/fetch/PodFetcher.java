@@ -113,6 +113,13 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return count;
     }
 
+    /** Returns the histogram that {@code selector} chooses, of each event loop. */
+    public List<DurationHistogram> listHistograms(Function<FetchCounters, DurationHistogram> selector) {
+        return router.getLoops().stream()
+                .map(loop -> selector.apply(loop.counters))
+                .toList();
+    }
+
     /** Returns the number of requested documents that have no result yet. */
     public long getOpenDocumentCount() {
         long endedCount = getCount(FetchCounter.DOCUMENTS_ENDED);

@@ -5,6 +5,7 @@ import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.cluster.peer.ClusterFetcher;
 import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.engine.execution.QueryEngine;
+import io.ltq.fetch.DurationHistogram;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.server.admission.AdmissionController;
@@ -21,6 +22,9 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.internal.PlatformDependent;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -117,6 +121,14 @@ final class NodeMetrics implements AutoCloseable {
                 "Time spent on DPoP proofs with keys other than P-256",
                 podFetcher,
                 source -> source.getSigningNanos() / 1000);
+        addHistogram(
+                "ltq_fetch_permit_wait_seconds",
+                "Time that a request waited for its pod's permit",
+                podFetcher.listHistograms(counters -> counters.permitWaits));
+        addHistogram(
+                "ltq_fetch_response_seconds",
+                "Time from a request's write to the end of its response or its failure",
+                podFetcher.listHistograms(counters -> counters.responseTimes));
         for (PeerCounter counter : PeerCounter.values()) {
             addCounter(
                     counter.getMetricName(),
@@ -206,6 +218,22 @@ final class NodeMetrics implements AutoCloseable {
     public void close() {
         gcMetrics.close();
         registry.close();
+    }
+
+    /** Micrometer's histograms would cost each request several atomic instructions on memory that all loops share. */
+    void addHistogram(String name, String description, List<DurationHistogram> parts) {
+        Collector collector = () -> HistogramSnapshot.builder()
+                .name(name)
+                .help(description)
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(
+                                DurationHistogram.listUpperBounds(), DurationHistogram.sumCounts(parts)))
+                        .sum(parts.stream()
+                                .mapToDouble(DurationHistogram::getSumSeconds)
+                                .sum())
+                        .build())
+                .build();
+        registry.getPrometheusRegistry().register(collector);
     }
 
     private void addGauge(String name, String description, Supplier<Number> value) {

@@ -48,6 +48,9 @@ final class PodRequest {
     /** The stale response whose entity tag the request carries. */
     final @Nullable PodResponse revalidated;
 
+    /** When its first waiter was admitted, on the monotonic clock. */
+    final long createdAtNanos;
+
     State state = State.QUEUED;
     FetchPriority priority;
 
@@ -88,6 +91,7 @@ final class PodRequest {
         this.token = token;
         this.revalidated = revalidated;
         url = waiter.url;
+        createdAtNanos = waiter.joinedAtNanos;
         priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;
         locator = waiter.locator;
@@ -110,6 +114,7 @@ final class PodRequest {
         token = hedged.token;
         revalidated = hedged.revalidated;
         url = hedged.url;
+        createdAtNanos = hedged.createdAtNanos;
         priority = hedged.priority;
         keepsFresh = hedged.keepsFresh;
         locator = hedged.locator;

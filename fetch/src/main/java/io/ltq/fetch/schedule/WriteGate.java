@@ -64,6 +64,10 @@ final class WriteGate {
             withdrawExchange(exchange);
             return Exchange.WriteDecision.WITHDRAW;
         }
+        if (request.hedgedRequest == null) {
+            counters.permitWaits.recordDuration(
+                    clock.getMonotonicNanos() - request.createdAtNanos - getWaitNanos(exchange));
+        }
         exchange.handle = handle;
         exchange.startNanos = nowNanos;
         exchange.sentAtMillis = clock.getEpochMillis();
@@ -109,6 +113,7 @@ final class WriteGate {
         Pod pod = exchange.request.pod;
         if (exchange.handle != null) {
             pod.removeExchange(exchange);
+            counters.responseTimes.recordDuration(getWaitNanos(exchange));
         } else {
             pod.limiter.cancelReservation();
             wheel.schedulePod(pod, clock.getNanos());

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.DurationHistogram;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
@@ -14,6 +15,7 @@ import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -26,6 +28,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PodLimitTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
+
+    @Test
+    void recordsWaitsForPermitsApartFromResponseTimes() {
+        pods.requestDocuments("alice", "/pod/", 15);
+        pods.runFor(3_000);
+
+        double[] bounds = DurationHistogram.listUpperBounds();
+        long[] waitCounts = DurationHistogram.sumCounts(List.of(pods.counters.permitWaits));
+        long[] responseCounts = DurationHistogram.sumCounts(List.of(pods.counters.responseTimes));
+        assertThat(waitCounts[0]).isEqualTo(10);
+        assertThat(waitCounts[Arrays.binarySearch(bounds, 2.048)]).isEqualTo(5);
+        assertThat(responseCounts[Arrays.binarySearch(bounds, 0.128)]).isEqualTo(15);
+    }
 
     static LongStream listSeeds() {
         return LongStream.range(0, 24);
