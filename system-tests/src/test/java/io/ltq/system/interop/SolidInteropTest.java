@@ -290,6 +290,18 @@ class SolidInteropTest {
                 "bob", "--server=" + cluster.getNodes().get(1).getUrl(), "--token-file=" + tokenFile);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"dpop", "client_credentials"})
+    void remoteCommandSignsInWithDpop(String credentialType) throws Exception {
+        Path credentialFile = directory.resolve("sign-in.json");
+        Json.MAPPER.writeValue(credentialFile.toFile(), fetchCredential("bob", credentialType));
+        assertCommandPrintsHomepage(
+                "bob",
+                "--server=" + cluster.getNodes().get(1).getUrl(),
+                "--credential-file=" + credentialFile,
+                "--sign-in");
+    }
+
     @Test
     void firstQueryOnLocalhostNamesMissingOption() throws IOException {
         String query = "SELECT ?o { <" + network.getUser("alice").getWebId() + "> ?p ?o }";
