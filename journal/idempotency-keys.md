@@ -77,7 +77,11 @@ restored a stale binding. It exposed a retry loop: a call forwarded to a stale q
 whose three former registrars are absent waits up to 30 s, and a proof is refused if it is older than the absence of two. For keys, two would be safer too, but would refuse half of
 all new keys for 30 s when two of four nodes fail, and a quarter when one of three zones does. With three it is 4% for the zone. These shares are computed.
 
-**The third copy.** CHECK
+**The third copy.** A throwaway check ran four nodes on four cores of a busy machine, with about 80 calls a second, half of them repeated keys or proofs. It killed
+two nodes three times, once emptying their keys, and then all four. One of 848 reused proofs, one of 688 repeated keys and one of 439 other bodies still passed. The journals showed
+that a starting node had missed proposals after its import, for good. The emptied pair probably had the only copies of those three. A proposer now resends the winner to a registrar that did not vote, for 10 s.
+The next run had no wrong answer among 817, 619 and 359. That is weak evidence: at half the rate and without a warm-up, the old design passed too. `IdempotencyTest` and `DpopSignInTest` have the
+deterministic cases. While nodes started on those saturated cores, 543 calls still got 503 from the registrars.
 
 ## Limits
 
