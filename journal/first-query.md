@@ -27,4 +27,28 @@ duplicated lines of the class list was wrong: without duplicates it still crashe
 | The serial collector | 0.01-0.07 s | It conflicts with a collector in `LTQ_JAVA_OPTS` |
 | Higher compilation thresholds; no archive relocation; no performance counters | None | |
 
-**Not solved.** A program that embeds the engine has no class archive, and its first query ends a second later than the command's.
+## The embedded engine
+
+A program's first query loads about 5,000 classes, of which no library has more than a fifth, so no removal of one wins the second that separates it
+from the command. A library cannot give its JVM an archive either. The manual therefore gives the options of JDK 25's AOT cache, and `compare.js` has them as `embedded-aot`.
+Its training query is none of the templates. Without the options, the engine still ends a second later; on this busy machine, short 4 took 3.2 and 4.1 s.
+
+Seconds to the end at 10 requests a second, on 2 cores of a busy machine: medians of three alternating runs, and single runs for short 3, 6 and 7, which shared
+their cores with the simulators. Short 2, which Comunica does not end, was not run. The rows were equal, except in one run of discover 8, whose `LIMIT` has no order.
+
+| Query | Command | Embedded, with the cache | Comunica |
+| --- | --- | --- | --- |
+| discover 1 | 5.09 | 4.92 | 5.28 |
+| discover 2 | 5.17 | 4.80 | 5.32 |
+| discover 3 | 8.98 | 8.81 | 9.30 |
+| discover 4 | 5.05 | 5.00 | 5.38 |
+| discover 5 | 5.02 | 4.84 | 5.20 |
+| discover 6 | 5.06 | 4.85 | 5.42 |
+| discover 7 | 5.00 | 4.93 | 5.31 |
+| discover 8 | 1.74 | 1.43 | 1.97 |
+| short 1 | 5.19 | 4.90 | 5.21 |
+| short 3 | 75.88 | 75.21 | 88.75 |
+| short 4 | 1.40 | 1.25 | 1.89 |
+| short 5 | 4.93 | 4.62 | 6.03 |
+| short 6 | 39.30 | 38.87 | 42.04 |
+| short 7 | 76.43 | 75.40 | 93.30 |

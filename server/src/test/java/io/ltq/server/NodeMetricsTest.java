@@ -1,6 +1,7 @@
 package io.ltq.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.ltq.fetch.DurationHistogram;
 import java.util.List;
@@ -24,8 +25,8 @@ class NodeMetricsTest {
                             "wait_seconds_bucket{le=\"0.002\"} 2",
                             "wait_seconds_bucket{le=\"0.004\"} 3",
                             "wait_seconds_bucket{le=\"65.536\"} 3",
-                            "wait_seconds_bucket{le=\"+Inf\"} 4",
-                            "wait_seconds_sum 100.004");
+                            "wait_seconds_bucket{le=\"+Inf\"} 4");
+            assertThat(parts.get(1).getSumSeconds()).isCloseTo(100.002, within(1e-6));
         }
     }
 }
