@@ -47,11 +47,13 @@ Three local nodes at 40 homepages a second took 119 ms per homepage before these
 So these changes save about 4% of a node, and **the aim of 70 ms is missed**. A second pair of cluster runs shared its cores with other load, took 310 and 420 ms, and says nothing about the total.
 Relative to loading, which did not change, its profiles had the link queries at 1.4 instead of 2.0, and the query's joins at 1.3 instead of 1.6.
 
+Joining `dc:created` and `sn:text` only after the other patterns of a guard was built and dropped. The link queries' steps fell from 14,800 to 9,500, but the time ratio was 1.03 (0.95-1.10),
+and 0.94 (0.90-1.04) in `few-reactions`. Compiling took 0.3-0.6 ms longer, and the hub 3 MiB more.
+
 | Not built | Estimate from the profile | Why not |
 | --- | --- | --- |
 | A cache of compiled templates | At most 3.5% | The seed is a constant in the plans, the automaton and the published link queries. A feed's `since` and `until` differ in every request too |
 | Longer batches of responses | Batches of 50 ms saved a fifth of the executor's time, in one run | A homepage has 322 slices, and the wait would be added to each level |
-| Joining `dc:created` and `sn:text` only after the selective patterns of a guard | 2% | The next thing to try |
 | Polling only the guards whose tables have changed | 1% | Needs change tracking in every table |
 | One evaluator for the query and its guards | 5% | Previews and checkpoints would have to leave the guards running |
 
@@ -76,3 +78,4 @@ A trace of 105 queries on overloaded nodes gave these waits. The first includes 
 | `few-reactions` | 763 / 669 | 547 / 547 | 0 |
 
 In `few-reactions` the executor takes 1.74 times the time of `query` (quartiles 1.61-1.84; 19.6 against 11.1 ms), and took 2.01 times before. Compiling takes 5.5 instead of 2 ms.
+`SolidFeedTest` took 40 requests on Community Solid Server, as before, in one run.
