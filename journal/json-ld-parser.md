@@ -41,6 +41,24 @@ medians and ranges of three runs of `FormatBenchmark 2`, on four cores of an AMD
 | 500 KB | 2,373 (2,104-2,384) | | |
 | 600 KB, in the pool | 3,132 (3,118-3,529) | | |
 
+### Through real nodes
+`benchmarks/formats/run --pods 300`: three nodes that share four cores of a busy machine, JDK 25, nginx over HTTP/2. Each figure is the nodes' CPU time in µs per document
+over 10 s at 1.5-2 queries a second, so it includes their idle cost. The variants alternated five times after 50 s of overload; the first round, which still compiled, is omitted.
+
+| Document | µs | Median against Turtle of 20 KB |
+| --- | --- | --- |
+| Turtle, 20 KB | 314, 286, 278, 248 | |
+| JSON-LD, 20 KB | 396, 433, 424, 404 | 1.5 |
+| JSON-LD, 20 KB, remote context of 2,500 terms | 553, 513, 538, 488 | 1.9 |
+| Turtle, 60 KB | 465, 453, 446, 418 | |
+| Turtle, 70 KB | 508, 579, 564, 518 | |
+
+70 KB cost 3% more per byte than 60 KB. To tell a step from noise, one node read 50, 60, 70 and 80 KB: the medians of three rounds were 321, 391, 415 and 511 µs, or 5.9-6.5 per KB.
+The response cache always stores a body from 64 KiB on, but with `--cache-size-mib=0` they were 357, 376, 441 and 511. These runs include one change, whose gain is below the noise:
+a body's buffer no longer doubles just before it grows to its final size.
+
+A first attempt with 1,000 streams per connection and queries of 8,050 documents saturated nginx, and was discarded.
+
 ## Agreement with Titanium
 `JsonLdFuzzTest` generates documents with scoped and remote contexts and every container. The first 3,000 gave 163 disagreements. Shrinking them left two
 errors of ours: the key of a type map is not relative to the base, and `@set` in a list container makes a nested list. The first fix of the second was wrong

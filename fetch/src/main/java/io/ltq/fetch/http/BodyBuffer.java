@@ -104,8 +104,9 @@ final class BodyBuffer {
     }
 
     private boolean tryGrowArray(int requiredLength) {
-        int capacity =
-                (int) Math.max(requiredLength, Math.min(2L * bytes.length, Math.min(windowBytes, getMaxLength())));
+        // Skips the last doubling, which would copy a body just above a power of two almost twice.
+        long grownLength = getMaxLength() <= 4L * bytes.length ? getMaxLength() : 2L * bytes.length;
+        int capacity = (int) Math.max(requiredLength, Math.min(grownLength, windowBytes));
         int shortfallBytes = capacity - reservedWindowBytes - reservedArrivalBytes;
         if (capacity > SMALL_BODY_BYTES && shortfallBytes > 0 && !exempt) {
             if (!resources.bodyBudget.tryReserveArrived(shortfallBytes)) {
