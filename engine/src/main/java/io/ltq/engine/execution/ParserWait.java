@@ -17,6 +17,7 @@ final class ParserWait {
     private long sliceEndNanos;
     private long sliceWaitNanos;
     private long totalNanos;
+    private long reportedNanos;
 
     ParserWait(Traversal traversal, QueryTimings timings, EngineStatistics statistics) {
         this.traversal = traversal;
@@ -28,10 +29,12 @@ final class ParserWait {
         sliceWaitNanos += isWaitingForSlice ? timings.getNowNanos() - sliceEndNanos : 0;
         isWaitingForSlice = false;
         // A query that waits for its thread leaves the pool idle, so the two waits overlap.
-        long newTotalNanos = Math.max(sliceWaitNanos, traversal.getPoolWaitNanos());
-        if (newTotalNanos > totalNanos) {
-            statistics.parserWaitNanos.add(newTotalNanos - totalNanos);
-            totalNanos = newTotalNanos;
+        totalNanos = Math.max(sliceWaitNanos, traversal.getPoolWaitNanos());
+        // A body that waits for memory is further back in the same queue.
+        long unreportedNanos = Math.max(totalNanos, traversal.getBudgetWaitNanos()) - reportedNanos;
+        if (unreportedNanos > 0) {
+            statistics.parserWaitNanos.add(unreportedNanos);
+            reportedNanos += unreportedNanos;
         }
     }
 

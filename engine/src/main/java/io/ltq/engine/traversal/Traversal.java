@@ -251,6 +251,11 @@ public final class Traversal {
         return loader.getPoolWaitNanos();
     }
 
+    /** Returns the time that the query has lost because other queries' bodies filled the memory for them. */
+    public long getBudgetWaitNanos() {
+        return loader.getBudgetWaitNanos();
+    }
+
     /** Tells the fetcher of an extended deadline. */
     public void updateDeadline(long deadlineNanos) {
         loader.updateDeadline(deadlineNanos);

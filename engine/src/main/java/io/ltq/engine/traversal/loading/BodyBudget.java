@@ -136,7 +136,7 @@ public final class BodyBudget {
             return chargedBytes + expectedBytes > maxBytes / BACKLOG_DIVISOR;
         }
 
-        /** Returns for how long the query has waited for space while it held none itself. */
+        /** Returns the time that the query has lost because other queries held space of its share that it needed. */
         long getWaitNanos() {
             return waitTimer.getTotalNanos();
         }
@@ -185,7 +185,10 @@ public final class BodyBudget {
         }
 
         private void updateWaitTimer() {
-            waitTimer.setWaitShare(!waiters.isEmpty() && holds.isEmpty() ? 1 : 0);
+            Waiter waiter = waiters.peek();
+            boolean waitsForOthers = waiter != null && hasRoom(waiter.byteCount());
+            waitTimer.setWaitShare(
+                    waitsForOthers ? 1 - (double) chargedBytes * QUERY_SHARE_DIVISOR / (double) maxBytes : 0);
         }
     }
 }

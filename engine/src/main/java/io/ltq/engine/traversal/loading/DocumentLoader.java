@@ -128,6 +128,11 @@ public final class DocumentLoader {
         return bodyLoader.getPoolWaitNanos();
     }
 
+    /** Returns the time that the query has lost to other queries' bodies in the {@link BodyBudget}. */
+    public long getBudgetWaitNanos() {
+        return requester.getBudgetWaitNanos();
+    }
+
     public boolean hasWork() {
         return hasForegroundResults()
                 || requester.getBackgroundResults().hasResults()

@@ -124,12 +124,14 @@ public final class ParserPool {
     }
 
     private void runTask(Task task) {
+        long startNanos = timeSource.getNanos();
         long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         try {
             SharedIndex index = findOrBuildIndex(task);
             long taskCpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
             cpuNanos.addAndGet(taskCpuNanos);
             task.client().unreportedCpuNanos.addAndGet(taskCpuNanos);
+            task.client().recordPreemption(timeSource.getNanos() - startNanos - taskCpuNanos);
             if (index == null) {
                 task.client().addTask(new Task(task.client(), task.job(), maxDocumentBytes, task.result()), true);
             } else {
@@ -221,7 +223,7 @@ public final class ParserPool {
             return unreportedCpuNanos.get() == 0 ? 0 : unreportedCpuNanos.getAndSet(0);
         }
 
-        /** Returns the time that this query has lost because other queries had threads that it could have used. */
+        /** Returns the time that this query has lost because other work had threads or cores that it could have used. */
         long getWaitNanos() {
             return waitTimer.getTotalNanos();
         }
@@ -269,6 +271,17 @@ public final class ParserPool {
             updateWaiting();
         }
 
+        /** A running task competes for a core with the event loops, the collector and other processes. */
+        private void recordPreemption(long preemptedNanos) {
+            synchronized (ParserPool.this) {
+                waitTimer.addWait(Math.max(0, preemptedNanos) / countUsableThreads());
+            }
+        }
+
+        private int countUsableThreads() {
+            return Math.min(maxTasksPerClient, runningTaskCount + tasks.size());
+        }
+
         private boolean mayStartTask() {
             return runningTaskCount < maxTasksPerClient && heldBytes <= maxDocumentBytes / UNREAD_INDEX_DIVISOR;
         }
@@ -284,7 +297,7 @@ public final class ParserPool {
 
         /** Requires a task that may start. One that only this query's own tasks keep from starting is no wait. */
         private double computeWaitShare() {
-            int usableCount = Math.min(maxTasksPerClient, runningTaskCount + tasks.size());
+            int usableCount = countUsableThreads();
             int lostCount = Math.min(usableCount, runningCount) - runningTaskCount;
             return runningTaskCount == 0 ? 1 : (double) lostCount / usableCount;
         }

@@ -150,6 +150,10 @@ final class Requester {
                 sampledResponseBytes / (responseCount + ASSUMED_EMPTY_RESPONSE_COUNT) * (requestCount - responseCount));
     }
 
+    long getBudgetWaitNanos() {
+        return bodies.getWaitNanos();
+    }
+
     boolean hasUnparsedBodies() {
         return bodies.hasHolds();
     }

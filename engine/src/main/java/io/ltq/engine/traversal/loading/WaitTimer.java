@@ -22,6 +22,10 @@ final class WaitTimer {
         }
     }
 
+    synchronized void addWait(long waitNanos) {
+        completedNanos += waitNanos;
+    }
+
     /** Returns the sum of all waits, including one in progress. */
     synchronized long getTotalNanos() {
         return waitShare == 0

@@ -28,6 +28,19 @@ class BodyBudgetTest {
     }
 
     @Test
+    void reportsThePartOfItsShareThatAQueryLosesToOthers() {
+        first.tryHoldBody(0, new byte[10]);
+        second.tryHoldBody(0, new byte[45]);
+        third.tryHoldBody(0, new byte[45]);
+        first.reserveBytes(1, 10, () -> grants.add("first"));
+        second.reserveBytes(1, 10, () -> grants.add("second"));
+        clock.advanceMillis(10);
+
+        assertThat(first.getWaitNanos()).as("10 of 50 bytes").isEqualTo(8_000_000);
+        assertThat(second.getWaitNanos()).as("beyond its own share").isZero();
+    }
+
+    @Test
     void countsSharedArrayOnce() {
         byte[] body = new byte[500];
         assertThat(List.of(first, second)).allMatch(account -> account.tryHoldBody(0, body));

@@ -79,6 +79,17 @@ class ParserPoolTest {
     }
 
     @Test
+    void reportsTheTimeInWhichARunningTaskHadNoCore() {
+        ParserPool.Client client = pool.openClient();
+        assertThat(client.submitJob(createJob(0, SMALL_TEXT, null))).isNotDone();
+        clock.schedulePause(1, 60_000);
+        runTasks();
+
+        assertThat(client.getWaitNanos() + client.takeCpuNanos())
+                .isEqualTo(Duration.ofMinutes(1).toNanos());
+    }
+
+    @Test
     void startsSmallTaskWhileLargeOnesWaitForMemory() {
         String largeText = " ".repeat(MAX_DOCUMENT_BYTES / 4);
         for (int index = 0; index < 3; index++) {
