@@ -79,3 +79,13 @@ One node on four cores of a shared machine, with a heap of 2 GiB, JDK 25 and ngi
 | JSON-LD, 20 KB, a context per pod | 6 | | 19 complete in 5.3 s, 71 `busy` |
 
 The window counts documents, not their cost, so the first burst of such queries is accepted whole and is slow.
+
+### What the first fix missed
+Three nodes on the same four cores still ended 9 of 9 RDF/XML queries by `deadline`, since a task that had a thread seldom had a core. A task's elapsed time beyond its CPU time
+now counts as a wait, and so does the part of a query's share of the body budget that others hold. Afterwards 19 RDF/XML queries of 2,100 documents were complete and 41 `busy`.
+Those of 8,050 still ended by `deadline` on cold nodes, where their own parsing probably exceeds the timeout.
+
+**Still wrong:** with Turtle of 600 KB, 420 documents a query and six queries a second on one node, 30 of 40 accepted queries end by `deadline` (49 of 60 before this second change).
+The likely cause, from reading the code: a transfer that waits for the HTTP client's buffers extends no deadline.
+
+`LargeDocumentTest` then exhausted the heap once. Its node has two cores, where `CompletableFuture` decompresses each body on a new thread. The common pool now bounds them.
