@@ -86,6 +86,7 @@ now counts as a wait, and so does the part of a query's share of the body budget
 Those of 8,050 still ended by `deadline` on cold nodes, where their own parsing probably exceeds the timeout.
 
 **Still wrong:** with Turtle of 600 KB, 420 documents a query and six queries a second on one node, 30 of 40 accepted queries end by `deadline` (49 of 60 before this second change).
-The likely cause, from reading the code: a transfer that waits for the HTTP client's buffers extends no deadline.
+A transfer that waits for the HTTP client's buffers extends no deadline. In one trial, `SentRequest.recordBlockedTime` reported that time as a pool delay: 48 were complete and 72 `busy`,
+but after a median of 67 s. It was not kept, because admission still does not see that queue, and a query would extend its deadline by blocking its own transfers.
 
 `LargeDocumentTest` then exhausted the heap once. Its node has two cores, where `CompletableFuture` decompresses each body on a new thread. The common pool now bounds them.
