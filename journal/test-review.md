@@ -117,6 +117,7 @@ Of 101,060 terms written as TSV, Jena could not read ten. Nine were ill-formed d
 | `MembershipProtocolTest` | The first permits return 0.3-0.4 s sooner, and the others one reduced lease later | Follows the protocol; both stages are still bounded |
 | `IdempotencyTest`, `DpopSignInTest` | They wait until the registrars have imported their keys before one becomes unreachable | Follows the rule that a registrar abstains until then. New cases cover joins without that wait |
 | The same two, with joining nodes | One key at two nodes that no other node knows yet, instead of twenty keys after a join | As strict: the imports now certainly come after the key's use |
+| `QueryRoutingTest.reportsTheTimeLost...` | It failed once on `"parsers":0`. A cause below 1 ms is now omitted, and the test allows a longer real wait for a thread | Changed in this review, so not checked independently. The injected delay is still exact |
 | `KeyRegistryTest` | After three nodes fail, an unaffected key is bound, where a proof was spent | Follows the stricter rule for old proofs, which has its own case |
 | `QueryRoutingTest`, `BindingStorageTest`, `LargeDocumentTest`, `NodeFailureTest`, `PacketDelayTest`, `RestartTest` | New signatures and cases | As strict or stricter |
 
@@ -129,4 +130,4 @@ A full run at 4ded3c8, on a machine with a load average of up to 100, failed two
 
 **Open: `HotPodTest` measures the machine.** Its last round must accept 1,000 queries a second without `busy`. It passed in that run, and failed in two later ones
 with 9-51% refused. In the second of those, 50 to 200 threads were runnable on 32 cores, tasks waited up to 36 ms for a query loop in those rounds, and admission shrank its window
-as it should. No promise was broken. The test is unchanged.
+as it should. No promise was broken, and a fourth run passed at a load average of about 30. The test is unchanged.

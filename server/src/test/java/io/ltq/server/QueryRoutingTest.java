@@ -182,8 +182,11 @@ class QueryRoutingTest {
         cluster.pods.faultDelayNanos = Duration.ofSeconds(2).toNanos();
         String path = executor.client().runQuery(selectValues("1")).getHeader("Location");
 
-        assertThat(executor.client().get(path).getJson().path("delay"))
-                .hasToString("{\"totalMs\":2000,\"msByCause\":{\"cluster\":2000}}");
+        JsonNode delay = executor.client().get(path).getJson().path("delay");
+        // On a busy machine, the body also waits for the query's thread.
+        assertThat(delay.path("msByCause").toString()).matches("\\{\"cluster\":2000(,\"parsers\":[1-9]\\d*)?}");
+        assertThat(delay.path("totalMs").asLong())
+                .isBetween(2000L, 2001 + delay.at("/msByCause/parsers").asLong());
     }
 
     @Test

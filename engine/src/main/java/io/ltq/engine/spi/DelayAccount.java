@@ -50,6 +50,7 @@ public final class DelayAccount {
     public synchronized QueryDelay summarizeDelay() {
         Map<QueryDelay.Cause, Long> msByCause = new EnumMap<>(nanosByCause);
         msByCause.replaceAll((cause, nanos) -> nanos / NANOS_PER_MILLI);
+        msByCause.values().removeIf(millis -> millis == 0);
         return new QueryDelay(getTotalNanos() / NANOS_PER_MILLI, Collections.unmodifiableMap(msByCause));
     }
 }

@@ -36,6 +36,13 @@ class DelayAccountTest {
     }
 
     @Test
+    void omitsCauseOfLessThanOneMillisecond() {
+        account.recordTotal(this, OVERLOAD, 999_999);
+
+        assertThat(account.summarizeDelay()).isEqualTo(new QueryDelay(0, Map.of()));
+    }
+
+    @Test
     void countsADelayInFullThatItsSourceLearnsOfLate() {
         recordTotal(5, CLUSTER, 1);
         recordTotal(5, CLUSTER, 4);
