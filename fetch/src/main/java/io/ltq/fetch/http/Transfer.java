@@ -27,6 +27,7 @@ final class Transfer extends SentRequest {
      * Bounds the bodies that expand at once. Given the common pool itself, or no executor, a {@link CompletableFuture}
      * starts one thread per task on a machine with at most two cores.
      */
+    @SuppressWarnings("UnnecessaryMethodReference")
     private static final Executor DECODERS = ForkJoinPool.commonPool()::execute;
 
     final int streamId;
