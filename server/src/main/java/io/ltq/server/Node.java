@@ -150,7 +150,7 @@ final class Node implements AutoCloseable {
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
         admission = resources.addResource(new AdmissionController(loadSources, config.targetUtilization()));
-        admission.addDelayListener(config.self(), membership::reportDelays);
+        admission.addLoadListener(config.self(), membership::reportLoads);
 
         LocalQueries localQueries = new LocalQueries(
                 options.retention,

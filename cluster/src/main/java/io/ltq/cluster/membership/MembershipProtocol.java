@@ -2,6 +2,7 @@ package io.ltq.cluster.membership;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ViewPlanner.Proposal;
+import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.balance.ShardDemand;
 import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClusterView;
@@ -122,8 +123,8 @@ final class MembershipProtocol {
         partitions.recordUnreachable(member, time.getNanos());
     }
 
-    void reportDelays(Map<Member, Float> delays) {
-        shardPlanner.recordDelays(getView(), delays);
+    void reportLoads(Map<Member, MemberLoad> loads) {
+        shardPlanner.recordLoads(getView(), loads);
     }
 
     /** Must be called once per renewal interval. */

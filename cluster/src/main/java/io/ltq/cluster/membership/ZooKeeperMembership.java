@@ -2,6 +2,7 @@ package io.ltq.cluster.membership;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.coordinator.CoordinatorClients;
+import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.cluster.membership.view.VersionedPolicy;
@@ -111,9 +112,9 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
-    /** Reports the members' delays, in seconds. The oldest member balances the shards by them; expected once per second. */
-    public void reportDelays(Map<Member, Float> delays) {
-        thread.execute(() -> protocol.reportDelays(delays));
+    /** Reports the members' loads. The oldest member balances the shards by them; expected once per second. */
+    public void reportLoads(Map<Member, MemberLoad> loads) {
+        thread.execute(() -> protocol.reportLoads(loads));
     }
 
     @Override

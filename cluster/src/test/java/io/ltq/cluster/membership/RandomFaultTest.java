@@ -4,6 +4,7 @@ import static io.ltq.cluster.membership.SimulatedCluster.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ShardTable;
 import io.ltq.fetch.FetchPolicy;
@@ -60,14 +61,15 @@ class RandomFaultTest {
                 .parallel()
                 .forEach(seed -> runFaults(seed, (cluster, index) -> {
                     Simulation simulation = cluster.getSimulation();
-                    Map<Member, Float> delays = cluster.listRunningNodes().stream()
+                    Map<Member, MemberLoad> loads = cluster.listRunningNodes().stream()
                             .collect(Collectors.toMap(
                                     SimulatedNode::getMember,
-                                    node -> simulation.getRandom().nextInt(3) == 0 ? 0.1f : 0.005f));
+                                    node -> new MemberLoad(
+                                            0.7, simulation.getRandom().nextInt(3) == 0 ? 0.1 : 0.005)));
                     for (SimulatedNode node : cluster.listRunningNodes()) {
                         node.runTask(() -> {
                             for (int count = 0; count <= ShardPlanner.SAMPLES_PER_ROUND; count++) {
-                                ShardBalancingTest.reportSample(node, delays);
+                                ShardBalancingTest.reportSample(node, loads);
                             }
                         });
                     }

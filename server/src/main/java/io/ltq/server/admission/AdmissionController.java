@@ -7,6 +7,7 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
@@ -66,7 +67,11 @@ public final class AdmissionController implements AutoCloseable {
         }
     }
 
-    private record Peer(Member member, LoadReport report) {}
+    private record Peer(Member member, LoadReport report) {
+        MemberLoad getLoad() {
+            return new MemberLoad(report.utilization(), report.delaySeconds());
+        }
+    }
 
     private final AdmissionPolicy policy;
     private final QueueMonitor queues;
@@ -160,12 +165,11 @@ public final class AdmissionController implements AutoCloseable {
         return queues.selectEventLoop();
     }
 
-    /** Passes the standing delays of this node and its ready peers, in seconds, to {@code listener} once per second. */
-    public void addDelayListener(Member self, Consumer<Map<Member, Float>> listener) {
+    /** Passes the loads of this node and its ready peers to {@code listener} once per second. */
+    public void addLoadListener(Member self, Consumer<Map<Member, MemberLoad>> listener) {
         sampler.scheduleWithFixedDelay(
                 () -> listener.accept(Stream.concat(readyPeers.stream(), Stream.of(new Peer(self, getLoadReport())))
-                        .collect(Collectors.toMap(
-                                Peer::member, peer -> peer.report().delaySeconds()))),
+                        .collect(Collectors.toMap(Peer::member, Peer::getLoad))),
                 1,
                 1,
                 TimeUnit.SECONDS);

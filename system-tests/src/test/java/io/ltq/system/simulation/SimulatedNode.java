@@ -113,7 +113,7 @@ final class SimulatedNode {
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
         admission = new AdmissionController(
                 loadSources, 1, new Machine(CORE_COUNT, createCpuMonitor(), process, process.createThread(), random));
-        admission.addDelayListener(member, membership::reportDelays);
+        admission.addLoadListener(member, membership::reportLoads);
 
         ClusterAccess access = new ClusterAccess(
                 membership, new SimulatedLogStore(cluster, member, host, process.createThread()), readiness);

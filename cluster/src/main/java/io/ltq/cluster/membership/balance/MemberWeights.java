@@ -4,64 +4,77 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The share of the requests that each node should own, relative to a full share of 1. Every query needs every owner, so a
- * node at which requests wait longer than at the others loses weight. It
- * regains weight slowly, because each handover halves the rate of the moved pods. See journal/shard-balancing.md.
+ * The share of the requests that each node should own, relative to the median node's. Every query needs every owner, so
+ * the busiest one limits the cluster, and the weights make all equally busy. A handover delays the moved pods' readers,
+ * so a weight changes only for a lasting difference, and then in one step. See journal/shard-balancing.md.
  */
 final class MemberWeights {
-    /** Added to each delay, so that differences below the wait for a batch do not count. */
-    private static final double BASE_DELAY_SECONDS = 0.015;
+    /** The part of a round in a node's mean excess over the median {@link MemberLoad#computeLevel level}. */
+    private static final double ROUND_SHARE = 0.3;
 
-    /** A node loses weight below this speed, relative to the median node's. */
-    private static final double LOW_SPEED = 0.5;
+    private static final double TOLERATED_EXCESS = 0.08;
 
-    private static final double NORMAL_SPEED = 0.85;
-    private static final double MIN_DECREASE_FACTOR = 0.3;
-    private static final double INCREASE = 0.03;
+    /** A node's level changes by about a third of the relative change of its weight. */
+    private static final double WEIGHT_CHANGE_PER_EXCESS = 3;
 
-    private final Map<String, List<Double>> delaysByNodeId = new HashMap<>();
-    private final Map<String, Double> reducedWeightsByNodeId = new HashMap<>();
+    private static final double MAX_STEP_FACTOR = 3;
+    private static final double MIN_WEIGHT = 0.05;
 
-    void recordDelay(String nodeId, double delaySeconds) {
-        delaysByNodeId.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(BASE_DELAY_SECONDS + delaySeconds);
+    /** Bounds the pods that one crash pauses. */
+    private static final double MAX_WEIGHT = 2;
+
+    private static final class NodeState {
+        private final List<Double> levels = new ArrayList<>();
+        private double meanExcess;
+        private double weight = 1;
+
+        private double computeRoundLevel() {
+            return computeMedian(levels.stream());
+        }
+
+        private void adjustWeight(double excess) {
+            meanExcess += ROUND_SHARE * (excess - meanExcess);
+            if (Math.abs(meanExcess) > TOLERATED_EXCESS) {
+                weight /= Math.min(MAX_STEP_FACTOR, Math.exp(WEIGHT_CHANGE_PER_EXCESS * meanExcess));
+                meanExcess = 0;
+            }
+        }
     }
 
-    /** Adapts each weight to the samples since the last call. The largest weight is always 1. */
+    private final Map<String, NodeState> statesByNodeId = new HashMap<>();
+
+    void recordLoad(String nodeId, MemberLoad load) {
+        statesByNodeId.computeIfAbsent(nodeId, key -> new NodeState()).levels.add(load.computeLevel());
+    }
+
+    /** Adapts each weight to the samples since the last call, and forgets the nodes without one. */
     void adjustWeights() {
-        Map<String, Double> mediansByNodeId = new HashMap<>();
-        delaysByNodeId.forEach((nodeId, delays) -> mediansByNodeId.put(
-                nodeId, Medians.computeLowerMedian(delays.stream().mapToDouble(Double::doubleValue))));
-        double medianDelay =
-                Medians.computeLowerMedian(mediansByNodeId.values().stream().mapToDouble(Double::doubleValue));
-        Map<String, Double> weights = new HashMap<>();
-        mediansByNodeId.forEach(
-                (nodeId, delay) -> weights.put(nodeId, adjustWeight(getWeight(nodeId), medianDelay / delay)));
-        double maxWeight = weights.values().stream().max(Double::compare).orElse(1.0);
-        weights.replaceAll((nodeId, weight) -> Math.max(INCREASE, weight / maxWeight));
-        weights.values().removeIf(weight -> weight >= 1);
-        reducedWeightsByNodeId.clear();
-        reducedWeightsByNodeId.putAll(weights);
+        statesByNodeId.values().removeIf(state -> state.levels.isEmpty());
+        List<NodeState> states = List.copyOf(statesByNodeId.values());
+        double medianLevel = computeMedian(states.stream().map(NodeState::computeRoundLevel));
+        states.forEach(state -> state.adjustWeight(state.computeRoundLevel() - medianLevel));
+        double medianWeight = computeMedian(states.stream().map(state -> state.weight));
+        states.forEach(state -> state.weight = Math.max(MIN_WEIGHT, Math.min(MAX_WEIGHT, state.weight / medianWeight)));
         discardSamples();
     }
 
     void discardSamples() {
-        delaysByNodeId.clear();
+        statesByNodeId.values().forEach(state -> state.levels.clear());
     }
 
     double getWeight(String nodeId) {
-        return reducedWeightsByNodeId.getOrDefault(nodeId, 1.0);
+        NodeState state = statesByNodeId.get(nodeId);
+        return state == null ? 1 : state.weight;
     }
 
-    boolean areAllFull() {
-        return reducedWeightsByNodeId.isEmpty();
+    boolean areAllEqual() {
+        return statesByNodeId.values().stream().allMatch(state -> state.weight == 1);
     }
 
-    private static double adjustWeight(double weight, double speed) {
-        if (speed < LOW_SPEED) {
-            return weight * (MIN_DECREASE_FACTOR + speed);
-        }
-        return speed > NORMAL_SPEED ? Math.min(1, weight + INCREASE) : weight;
+    private static double computeMedian(Stream<Double> values) {
+        return Medians.computeLowerMedian(values.mapToDouble(Double::doubleValue));
     }
 }

@@ -48,15 +48,15 @@ public final class ShardPlanner {
         return demand;
     }
 
-    /** Takes one sample of the members' delays, in seconds; expected once per second. A change of owners restarts the round. */
-    public void recordDelays(ClusterView view, Map<Member, Float> delays) {
+    /** Takes one sample of the members' loads; expected once per second. A change of owners restarts the round. */
+    public void recordLoads(ClusterView view, Map<Member, MemberLoad> loads) {
         if (view.layout().version() != sampledLayoutVersion
                 || !view.layout().futureShards().equals(view.layout().shards())) {
             sampledLayoutVersion = view.layout().version();
             sampleCount = 0;
             weights.discardSamples();
         }
-        delays.forEach((member, seconds) -> weights.recordDelay(member.nodeId(), seconds));
+        loads.forEach((member, load) -> weights.recordLoad(member.nodeId(), load));
         if (++sampleCount == SAMPLES_PER_ROUND) {
             sampleCount = 0;
             endRound(view);
@@ -98,7 +98,7 @@ public final class ShardPlanner {
                 .map(registration -> registration.member().nodeId())
                 .forEach(nodeId -> weightsByNodeId.put(nodeId, weights.getWeight(nodeId)));
         boolean suitsHashing = layout.shards().ranges().isEmpty()
-                && weights.areAllFull()
+                && weights.areAllEqual()
                 && PodLocator.of(view.policy().policy()).getNamedOriginCount() < MIN_ORIGIN_COUNT;
         if (weightsByNodeId.size() > 1 && !suitsHashing) {
             ShardTable shards = new ShardAssignment(layout.shards(), requestCounts, weightsByNodeId).balanceShards();

@@ -1,4 +1,4 @@
-/** Decides from measured requests and delays which node owns which shards. */
+/** Decides from measured requests and loads which node owns which shards. */
 @NullMarked
 package io.ltq.cluster.membership.balance;
 
