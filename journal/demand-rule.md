@@ -71,3 +71,18 @@ has the engine's number of rows. Six have MINUS or a sliced subquery inside EXIS
 
 A later run of about 2,600 queries had eight such failures, with the same pattern: in four the reference evaluator has the engine's rows, and three have MINUS or a sliced subquery
 inside EXISTS. The eighth has `?a ^(:p/:r*) ?b`; written as `?b :p ?mid . ?mid :r* ?a`, the reference evaluator has the engine's rows too.
+
+### MINUS and LIMIT inside EXISTS
+Of seeds 0 to 2,999 of `RandomFeedQueries`, with and without inverse steps, the queries with EXISTS were run under `query`. The verifier rejected 13. Each was reduced to at most five triples,
+and compared with a throwaway evaluator of the algebra that joins the outer row into every leaf. That had the engine's rows in all 13, before and after reduction.
+In five, ARQ's reference evaluator has them too. The other eight:
+
+| Seeds | Inside EXISTS | Verdict |
+| --- | --- | --- |
+| 1017 (inverse), 1468 | An outer variable in the right operand of MINUS | ARQ leaves it unbound, against section 18.6 of SPARQL 1.1 |
+| 363, 1320, 1754, 1794 | A subquery with LIMIT that projects an outer variable | ARQ slices before it binds the variable, against section 18.6 |
+| 1741, 2885 | The operands of MINUS share only outer variables | Section 18.6 replaces them, so MINUS removes nothing: a reported defect (w3c/sparql-query#75). The engine keeps them shared, as the design for SPARQL 1.2 does |
+
+The engine is unchanged, and `SemanticsTest` pins the three cases. It differs in two ways from that design, deep injection (w3c/sparql-query#302 and #325; the draft's own text was not checked).
+A MINUS whose operands mention no common variable removes nothing, as in 1.1. A variable that a subquery does not project stays local, although section 18.6 replaces it too
+(w3c/sparql-query#76); the unreduced queries of seeds 363 and 1794 also depend on that.

@@ -29,6 +29,40 @@ class SemanticsTest {
         assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder(expected.split(","));
     }
 
+    /** ARQ evaluates the right operand with {@code ?o} unbound and returns no row. */
+    @Test
+    void substitutesOuterValuesInRightOperandOfMinusInExists() {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?s { ?s :p ?o FILTER EXISTS { ?s :q ?n MINUS { [] :r ?n ; :p ?o } } }")
+                .readDocument(":a :p 1 ; :q 3 . :b :p 2 ; :q 3 ; :r 3 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactly(":a");
+    }
+
+    /** Textual substitution (SPARQL 1.1, section 18.6) would leave the operands disjoint and also return {@code :b}. */
+    @Test
+    void countsOuterVariableInBothOperandsOfMinusAsShared() {
+        EvaluationDriver driver = startQuery("SELECT ?s { ?s :p ?o FILTER EXISTS { ?s :p [] MINUS { ?s :q ?o } } }")
+                .readDocument(":a :p 1 ; :q 2 . :b :p 1 ; :q 1 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactly(":a");
+    }
+
+    /** As in SPARQL 1.1. Counting the outer {@code ?s} as shared by both operands would return no row. */
+    @Test
+    void ignoresMinusWithoutSharedVariableInExists() {
+        EvaluationDriver driver = startQuery("SELECT ?s { ?s :p [] FILTER EXISTS { ?s :p [] MINUS { ?other :q [] } } }")
+                .readDocument(":a :p 1 . :b :q 1 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactly(":a");
+    }
+
+    /** ARQ applies LIMIT with {@code ?s} unbound and returns only {@code :a}. */
+    @Test
+    void substitutesOuterValuesBeforeLimitOfSubqueryInExists() {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?s { ?s :p [] FILTER EXISTS { ?s :p [] { SELECT ?s { ?s :q [] } ORDER BY ?s LIMIT 1 } } }")
+                .readDocument(":a :p 1 ; :q 1 . :b :p 1 ; :q 1 . :c :p 1 .");
+        assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder(":a", ":b");
+    }
+
     @Test
     void optionalJoinsEarlierRowsOnceWithEachLaterRowOfTheSameKey() {
         EvaluationDriver driver = startQuery(
