@@ -7,16 +7,24 @@ import static org.awaitility.Awaitility.await;
 
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The effect of a wait for a connection on deadlines and on admission. */
+/** The effect of a wait for a connection or a body buffer on deadlines and on admission. */
 class PoolDelayTest extends LoopbackFixture {
     private static final int DOCUMENT_COUNT = 3000;
+    private static final int INITIAL_WINDOW_BYTES = 128 * 1024;
+    /** Above a twelfth of the heap, so it is also the size of the body budget. */
+    private static final int MAX_DOCUMENT_BYTES = 1 << 30;
 
     @Test
     void extendsDeadlineButReportsNoWidespreadBacklogForOneOrigin() {
@@ -88,6 +96,34 @@ class PoolDelayTest extends LoopbackFixture {
         sessions.get(1).close();
         await().until(() -> getFetcher().getOpenDocumentCount() == 9);
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
+    }
+
+    /** The first body reserves half of the budget, the second takes its exemption, and the third is blocked. */
+    @ParameterizedTest
+    @EnumSource
+    void extendsDeadlineOnlyOfQueryWhoseBodyWaitsForBuffer(Protocol protocol) {
+        setLimits(MAX_DOCUMENT_BYTES, 8);
+        TestServer server = startServer(protocol, call -> {
+            call.context().write(Call.createHead(200, MAX_DOCUMENT_BYTES / 2));
+            call.context()
+                    .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[INITIAL_WINDOW_BYTES])));
+        });
+        long startNanos = System.nanoTime();
+        createUrls(3, index -> server.getOrigin() + "/" + index + "/doc")
+                .forEach(url -> startQuery(List.of(url), null));
+
+        await().atMost(10, SECONDS).until(() -> listFaultDelayNanos().get(2) > SECONDS.toNanos(2));
+
+        List<Long> delayNanos = listFaultDelayNanos();
+        assertThat(delayNanos.get(2)).isLessThan(System.nanoTime() - startNanos);
+        assertThat(delayNanos.subList(0, 2))
+                .as("delays of the queries that wait for their pods")
+                .allMatch(nanos -> nanos < delayNanos.get(2) / 2);
+    }
+
+    /** Returns the sessions' delays in ascending order. */
+    private List<Long> listFaultDelayNanos() {
+        return sessions.stream().map(FetchSession::getFaultDelayNanos).sorted().toList();
     }
 
     /** Returns the origins of two servers. */

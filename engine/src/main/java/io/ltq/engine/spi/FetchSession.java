@@ -37,7 +37,7 @@ public interface FetchSession extends AutoCloseable {
         account.recordTotal(this, QueryDelay.Cause.CLUSTER, getFaultDelayNanos());
     }
 
-    /** Returns whether the fault delay includes a wait for a connection, which one slow provider can cause. */
+    /** Returns whether the fault delay includes a wait for a connection or a body buffer, which one slow provider can cause. */
     default boolean hasPoolDelay() {
         return false;
     }

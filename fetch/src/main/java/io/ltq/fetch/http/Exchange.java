@@ -74,7 +74,7 @@ public interface Exchange {
      */
     boolean reviewWait(long silenceNanos);
 
-    /** Reports that the last {@code delayNanos} went into waiting for a connection in the pool. */
+    /** Reports that the last {@code delayNanos} went into waiting for a connection or a body buffer. */
     void onPoolDelay(long delayNanos);
 
     /** Decides, immediately before the socket write, whether the request may be sent. */

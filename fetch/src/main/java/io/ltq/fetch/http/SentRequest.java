@@ -104,11 +104,13 @@ abstract class SentRequest implements Exchange.Handle {
         lastProgressNanos = connection.client.clock.updateTime();
     }
 
-    /** Records that the request {@link #isBlocked} since its last progress. */
+    /** Records that the request {@link #isBlocked} since its last progress, which extends its queries' deadlines. */
     void recordBlockedTime() {
         long nowNanos = connection.client.clock.getNanos();
-        blockedNanos += nowNanos - lastProgressNanos;
+        long delayNanos = nowNanos - lastProgressNanos;
+        blockedNanos += delayNanos;
         lastProgressNanos = nowNanos;
+        exchange.onPoolDelay(delayNanos);
     }
 
     boolean isConfirmed() {

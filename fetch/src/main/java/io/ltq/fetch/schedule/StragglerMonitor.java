@@ -103,7 +103,7 @@ final class StragglerMonitor {
                 });
     }
 
-    /** Keeps the last {@code delayNanos}, which {@code request} spent in a connection pool, off its queries' deadlines. */
+    /** Keeps the last {@code delayNanos}, which {@code request} waited for a connection or a body buffer, off its queries' deadlines. */
     void recordPoolDelay(PodRequest request, long delayNanos) {
         request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(delayNanos, clock.getMonotonicNanos()));
     }

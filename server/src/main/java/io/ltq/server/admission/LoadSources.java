@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
  * @param parserWaitNanos the running total, over all queries, of the time that their bodies have waited for a thread
  * @param hasConnectionBacklog whether this node's requests wait for connections at most providers
- * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection, which one provider can cause
+ * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection or a body buffer, which one provider can cause
  * @param memoryUtilization the used share of the memory for running queries
  */
 public record LoadSources(

@@ -22,7 +22,7 @@ public final class NetworkTimes {
     /** The most by which congestion or missing evidence postpones a timeout. */
     public static final long GRACE_NANOS = SECONDS.toNanos(15);
 
-    /** Slow paths and connection pools can last indefinitely, so each extends a query's deadline by at most this. */
+    /** Slow paths and pool delays (connections, body buffers) can last indefinitely, so each extends a query's deadline by at most this. */
     public static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(60);
 
     private NetworkTimes() {}
