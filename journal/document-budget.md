@@ -85,8 +85,27 @@ Three nodes on the same four cores still ended 9 of 9 RDF/XML queries by `deadli
 now counts as a wait, and so does the part of a query's share of the body budget that others hold. Afterwards 19 RDF/XML queries of 2,100 documents were complete and 41 `busy`.
 Those of 8,050 still ended by `deadline` on cold nodes, where their own parsing probably exceeds the timeout.
 
-**Still wrong:** with Turtle of 600 KB, 420 documents a query and six queries a second on one node, 30 of 40 accepted queries end by `deadline` (49 of 60 before this second change).
-A transfer that waits for the HTTP client's buffers extends no deadline. In one trial, `SentRequest.recordBlockedTime` reported that time as a pool delay: 48 were complete and 72 `busy`,
-but after a median of 67 s. It was not kept, because admission still does not see that queue, and a query would extend its deadline by blocking its own transfers.
+With Turtle of 600 KB, 420 documents a query and six queries a second on one node, 30 of 40 accepted queries still ended by `deadline` (49 of 60 before this second change).
+A transfer that waits for the HTTP client's buffers extended no deadline. In one trial, `SentRequest.recordBlockedTime` reported that time as a pool delay: 48 were complete and 72 `busy`,
+but after a median of 67 s. It was not kept at first, because admission still does not see that queue, and a query would extend its deadline by blocking its own transfers.
 
 `LargeDocumentTest` then exhausted the heap once. Its node has two cores, where `CompletableFuture` decompresses each body on a new thread. The common pool now bounds them.
+
+### Waits for the HTTP client's buffers
+That trial is now the rule, since a slow and complete answer is better than a partial one. A blocked transfer's time is a pool delay, like a wait for a connection, and shares its limit of 60 s
+per query and owner. That limit bounds what a pod gains by sending slowly: a transfer that has its window adds nothing, but it can block others.
+
+`benchmarks/formats/run --nodes 1 --pods 60`, on four cores of a shared machine, one run each, for diagnosis:
+
+| Load | Complete | `deadline` | `busy` | Median |
+| --- | --- | --- | --- | --- |
+| `turtle-600:6:10` | 37 | 0 | 23 | 46.9 s |
+| `turtle-600:6:20` | 25 | 32 | 63 | 69.7 s |
+
+**Still wrong:** the longer overload is accepted beyond what 60 s of extension cover, because admission does not see this queue.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Only the total limit of 300 s | One slow pod could hold a query five times as long |
+| Counting these overdue queries as a stall in admission | One slow provider could make the node refuse everyone |
+| No requests to an origin that has blocked transfers | One pod would delay the small documents of its whole provider |
