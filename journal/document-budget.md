@@ -95,14 +95,16 @@ but after a median of 67 s. It was not kept at first, because admission still do
 That trial is now the rule, since a slow and complete answer is better than a partial one. A blocked transfer's time is a pool delay, like a wait for a connection, and shares its limit of 60 s
 per query and owner. That limit bounds what a pod gains by sending slowly: a transfer that has its window adds nothing, but it can block others.
 
-`benchmarks/formats/run --nodes 1 --pods 60`, on four cores of a shared machine, one run each, for diagnosis:
+`benchmarks/formats/run --nodes 1 --pods 60`, on four cores of a shared machine, one run per row, for diagnosis:
 
-| Load | Complete | `deadline` | `busy` | Median |
+| Load | Complete | Partial | `busy` | Median |
 | --- | --- | --- | --- | --- |
 | `turtle-600:6:10` | 37 | 0 | 23 | 46.9 s |
-| `turtle-600:6:20` | 25 | 32 | 63 | 69.7 s |
+| `turtle-600:6:20` | 25 | 32 `deadline` | 63 | 69.7 s |
+| The same again | 3 | 6 `deadline`, 13 `timeout`, 50 both | 48 | 69.1 s |
 
-**Still wrong:** the longer overload is accepted beyond what 60 s of extension cover, because admission does not see this queue.
+**Still wrong:** the longer overload is accepted beyond what 60 s of extension cover, because admission does not see this queue. Most requests are also wasted: 54 s into the last run,
+17,680 documents had caused 296,162 retries. The likely cause is that a body beyond the budget for initial windows is reset and requested again without waiting for room. Such a wait was not tried.
 
 | Rejected on paper | Why |
 | --- | --- |
