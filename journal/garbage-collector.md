@@ -38,3 +38,27 @@ Shenandoah has not run there.
 ## On sixty machines
 Side by side at 300-360 homepages a second, G1 used 1.99 cores and paused for 100-137 ms. Shenandoah, its generational mode and ZGC used 2.06-2.08 and paused for at most 3 ms.
 Shenandoah stays. The heap is not touched at the start, although first touches are slow on those machines: three nodes on one machine would then not fit.
+
+## What a concurrent cycle costs
+With the shards balanced, the longest queues on 60 machines recurred on the same nodes every 31 s, the period of the collector. A cycle takes half a core for 2-4 s, and the node's delay rose
+from 5 ms to 100-250 ms. About six of 60 nodes are in a cycle at any time, so this is the likely cause of much of the latency tail and of the refusals.
+
+Six machines were offered 50 homepages a second, with one run of 60-70 s for each row after two minutes of warm-up. The G1 rows have huge pages and compact headers.
+
+| Collector | Served | µs per document | p99: first result, 90% of rows | Pauses, ms |
+| --- | --- | --- | --- | --- |
+| Shenandoah | 27.5 | 49 | 1.72, 1.64 | |
+| G1, which shrank its heap to 5 GiB | 34.7 | 38 | 1.66, 1.61 | 55-110 in the last seconds, every 4-6 s |
+| G1 with a heap that does not shrink | 34.6 | 40 | 1.80, 1.76 | 93-624 |
+| G1 with a young generation of 2.2 GiB | 38.2 | 38 | 2.16, 1.88 | 100-360 |
+
+G1 serves a quarter to two fifths more, but no variant met the bounds, and its longest pauses come near a lease. Beside fifty hub queries, the last variant paused for up to 406 ms
+and had ratios of 1.88 and 1.89. Shenandoah stays. The way forward is fewer live objects and less allocation, which shorten either collector's work.
+
+Two cheaper ideas failed, on another six machines:
+
+- The lowest scheduling priority for the collector's and the compiler's threads: 30.4 served against 30.5, and no shorter queues during a cycle. Stolen time rises with the
+  machine's own load, so its idle cores are not free.
+- Letting admission react only to a node's delay over 3 s. In `ClusterAdmissionTest` a saturated owner's queue then exceeded its bound.
+
+The collector's control thread took 0.9% of a profile, mostly in system calls. It now sleeps 10 ms instead of 1; the gain was not measured.

@@ -46,3 +46,22 @@ The signal is again the standing delay, with what the first attempt lacked:
 
 The runs had different machines, and the second lost less time to its hosts (0.15 cores per node against 0.45), so they do not isolate the change.
 In the second, one machine suddenly lost 1.7 cores. It gave up a third of its shards within 20 s, and the rate was back after 30 s.
+
+## Equal utilization
+The delay rule acted only on a node whose queue was about 20 ms longer than the median's. Admission holds the mean near 9 ms, so a merely slower node kept its share.
+Of six machines that refused a quarter of their load, one had 2.2 idle cores and another 0.8, and a document cost about three times as much on the second.
+
+| Option | Verdict |
+| --- | --- |
+| A narrower dead band for the delay | Rejected on paper: below saturation the delay is mostly noise from the host |
+| A small correction in every round | Rejected on paper: the table tolerates 15%, so the weights would drift without feedback and move 1.5% of the pods per round |
+| Utilization plus delay, smoothed; one full step beyond a tolerance | Chosen. Utilization is nearly linear in the share, and the delay supplies the range that it lacks at saturation |
+
+| One run each | Idle cores, least and most | Served | p99: first result, 90% of rows |
+| --- | --- | --- | --- |
+| Six machines offered 40 a second, delay rule; half of the nodes had G1 | 0.8, 2.2 | 29.6 | 1.80, 1.82 |
+| The same machines, this rule | 0.9, 1.2 | 30.5 | 1.62, 1.63 |
+| 60 machines offered 400, this rule | 0.7, about 1.1 | not scored | |
+
+The first two rows do not isolate the change: the collectors differed, and the fastest machine lost 0.3 cores to its host in the second. On 60 machines, 1.6% of the
+shards moved in 80 s. A node that recovers stops within the tolerance, at about four fifths of an equal share, where the delay rule restored all of it.
