@@ -143,9 +143,14 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return resources.getConnectionCount();
     }
 
-    /** Returns whether requests have been waiting for connections at most providers. No single origin can cause that. */
+    /** Returns whether requests have been waiting for connections at most providers, or several users' bodies for buffers. */
     public boolean hasWidespreadBacklog() {
         return resources.hasWidespreadBacklog();
+    }
+
+    /** Returns whether any user's bodies have been waiting for buffers, unless pods that send slowly are the cause. */
+    public boolean hasBodyBacklog() {
+        return resources.countBodyBacklogUsers() > 0;
     }
 
     /** Returns the time spent on the DPoP proofs of keys that are too expensive for the event loops. */

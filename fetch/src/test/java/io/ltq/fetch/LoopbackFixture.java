@@ -49,6 +49,7 @@ abstract class LoopbackFixture {
     FetchConfig config = FetchConfig.DEFAULT;
     SendAuthority authority = SendAuthority.EXCLUSIVE;
     TimeSource timeSource = TimeSource.SYSTEM;
+    String user = "user";
     int resolverDelayMs;
     int fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
     volatile FetchPolicy policy = new FetchPolicy(List.of(), List.of(), List.of(), List.of(), true);
@@ -180,7 +181,7 @@ abstract class LoopbackFixture {
     void startQuery(List<String> urls, PodCredential credential, PredicateSet predicates, FetchListener listener) {
         long nowNanos = System.nanoTime();
         FetchContext context = new FetchContext(
-                        "user", credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60)
+                        user, credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 60)
                 .withPredicates(predicates);
         FetchSession session = getFetcher().openSession(context, listener);
         sessions.add(session);

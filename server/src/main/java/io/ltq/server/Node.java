@@ -147,6 +147,7 @@ final class Node implements AutoCloseable {
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
                 podFetcher::hasWidespreadBacklog,
+                podFetcher::hasBodyBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
         admission = resources.addResource(new AdmissionController(loadSources, config.targetUtilization()));

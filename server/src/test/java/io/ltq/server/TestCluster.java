@@ -94,6 +94,7 @@ final class TestCluster implements AutoCloseable {
                         () -> 0,
                         () -> 0,
                         () -> false,
+                        () -> false,
                         () -> 0,
                         () -> membersWithoutMemory.contains(self) ? 1 : 0),
                 1));

@@ -11,13 +11,14 @@ final class BodyBuffer {
     /** What a server may send of each body without waiting for a round trip. */
     static final int INITIAL_WINDOW_BYTES = 128 * 1024;
 
+    static final Failure OVERDRAWN =
+            new Failure(Failure.Kind.REFUSED, "Too many unfinished responses fill the node's buffers");
+
     /** The capacity that needs no reservation, and the most that a Content-Length field alone can allocate. */
     private static final int SMALL_BODY_BYTES = 16 * 1024;
 
     private static final int UNKNOWN_LENGTH_CAPACITY = 2048;
     private static final int WINDOW_GROWTH_FACTOR = 4;
-    private static final Failure OVERDRAWN =
-            new Failure(Failure.Kind.REFUSED, "Too many unfinished responses fill the node's buffers");
 
     private final ClientResources resources;
     private final String user;
@@ -82,6 +83,26 @@ final class BodyBuffer {
     int tryExtendWindowByExemption() {
         exempt = resources.bodyBudget.tryTakeExemption();
         return exempt ? setWindow(getMaxLength()) : 0;
+    }
+
+    boolean hasReservedWindow() {
+        return reservedWindowBytes > 0 || exempt;
+    }
+
+    /** Takes over the window of {@code source}, which belongs to the same user. Returns by how many bytes the window has grown. */
+    int adoptWindow(BodyBuffer source) {
+        reservedWindowBytes += source.reservedWindowBytes;
+        exempt |= source.exempt;
+        source.reservedWindowBytes = 0;
+        source.exempt = false;
+        return setWindow(Math.max(windowBytes, exempt ? getMaxLength() : reservedWindowBytes));
+    }
+
+    /** Frees the array and all reservations. Afterwards this buffer only reserves a window for {@link #adoptWindow}. */
+    void discardContent() {
+        releaseReservation();
+        bytes = new byte[0];
+        length = 0;
     }
 
     byte[] toByteArray() {

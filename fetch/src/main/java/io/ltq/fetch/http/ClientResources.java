@@ -13,12 +13,15 @@ public final class ClientResources {
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<PodHttpClient, PoolBacklog> backlogsByClient = new ConcurrentHashMap<>();
+    private final Map<PodHttpClient, BodyBacklog> bodyBacklogsByClient = new ConcurrentHashMap<>();
+    private final long bodyBudgetBytes;
 
     public ClientResources(FetchConfig config) {
         this.config = config;
         tlsContexts = new TlsContexts(config.extraCaCertificates());
-        bodyBudget = new BodyBudget(
-                Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12));
+        bodyBudgetBytes =
+                Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12);
+        bodyBudget = new BodyBudget(bodyBudgetBytes);
     }
 
     /** Returns the number of connections that are open or being established. */
@@ -26,9 +29,19 @@ public final class ClientResources {
         return connectionCount.get();
     }
 
-    /** See {@link PoolBacklog#isWidespread}. */
+    /** See {@link PoolBacklog#isWidespread} and {@link BodyBacklog#MIN_WIDESPREAD_USER_COUNT}. */
     public boolean hasWidespreadBacklog() {
-        return PoolBacklog.isWidespread(backlogsByClient.values());
+        return PoolBacklog.isWidespread(backlogsByClient.values())
+                || countBodyBacklogUsers() >= BodyBacklog.MIN_WIDESPREAD_USER_COUNT;
+    }
+
+    /** See {@link BodyBacklog#countUsers}. */
+    public int countBodyBacklogUsers() {
+        return BodyBacklog.countUsers(bodyBacklogsByClient.values(), bodyBudgetBytes);
+    }
+
+    void reportBodyBacklog(PodHttpClient client, BodyBacklog backlog) {
+        bodyBacklogsByClient.put(client, backlog);
     }
 
     void reportBacklog(PodHttpClient client, PoolBacklog backlog) {

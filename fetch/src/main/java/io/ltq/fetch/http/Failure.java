@@ -30,6 +30,7 @@ public record Failure(Kind kind, int httpStatus, String detail) {
 
     static final Failure CLOSED_BY_CLIENT = new Failure(Kind.INTERRUPTED, "The client closed the connection");
     static final Failure AUTHORITY_LOST = new Failure(Kind.WITHDRAWN, "The node no longer owns the pod");
+    static final Failure UNNEEDED = new Failure(Kind.WITHDRAWN, "No query needs the response");
 
     public Failure(Kind kind, String detail) {
         this(kind, 0, detail);

@@ -47,7 +47,7 @@ public final class PodHttpClient implements AutoCloseable {
     final FetchCounters counters;
     final CongestionDetector congestion = new CongestionDetector();
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
-    final LargeTransfers largeTransfers = new LargeTransfers();
+    final LargeTransfers largeTransfers = new LargeTransfers(this);
     final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
 

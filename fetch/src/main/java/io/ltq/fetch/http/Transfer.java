@@ -83,8 +83,13 @@ final class Transfer extends SentRequest {
         Failure failure = buffer.appendBytes(source, start, count);
         if (failure == null) {
             extendWindowIfNeeded(buffer);
-        } else {
+        } else if (!failure.equals(BodyBuffer.OVERDRAWN)) {
             abortTransfer(failure);
+        } else if (tryAdoptWindow(buffer)) {
+            receivedBytes -= count;
+            receiveContent(source, start, count);
+        } else {
+            deferRetry(buffer);
         }
     }
 
@@ -98,6 +103,11 @@ final class Transfer extends SentRequest {
         return receivedBytes >= BodyBuffer.INITIAL_WINDOW_BYTES;
     }
 
+    /** Returns the number of bytes received beyond the initial window. */
+    long getReservedReceivedBytes() {
+        return Math.max(0, receivedBytes - BodyBuffer.INITIAL_WINDOW_BYTES);
+    }
+
     int getMaxBodyBytes() {
         return buffer == null ? 0 : buffer.getMaxLength();
     }
@@ -108,7 +118,7 @@ final class Transfer extends SentRequest {
             return;
         }
         if (!exchange.isNeeded()) {
-            abortTransfer(new Failure(Failure.Kind.WITHDRAWN, "No query needs the response"));
+            abortTransfer(Failure.UNNEEDED);
             return;
         }
         if (current.isBlocked()) {
@@ -198,8 +208,24 @@ final class Transfer extends SentRequest {
     private void extendWindowIfNeeded(BodyBuffer current) {
         if (current.needsLargerWindow()) {
             connection.client.largeTransfers.addTransfer(this);
-            announceWindow(current.tryExtendWindow());
+            if (!tryAdoptWindow(current)) {
+                announceWindow(current.tryExtendWindow());
+            }
         }
+    }
+
+    private boolean tryAdoptWindow(BodyBuffer current) {
+        BodyBuffer reservation = connection.client.largeTransfers.deferredRetries.takeReservation(exchange);
+        if (reservation != null) {
+            announceWindow(current.adoptWindow(reservation));
+        }
+        return reservation != null;
+    }
+
+    private void deferRetry(BodyBuffer overdrawn) {
+        cancelExchange();
+        overdrawn.discardContent();
+        connection.client.largeTransfers.deferredRetries.addRetry(this, overdrawn);
     }
 
     private void announceWindow(int increment) {

@@ -246,7 +246,8 @@ public final class AdmissionController implements AutoCloseable {
                 machine.cpuUtilization().applyAsDouble(intervalSeconds),
                 queues.sampleQueues(intervalSeconds),
                 sources.memoryUtilization().getAsDouble(),
-                sources.poolDelayedQueryCount().getAsInt());
+                sources.poolDelayedQueryCount().getAsInt(),
+                sources.hasBodyBacklog().getAsBoolean());
         policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
         throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(

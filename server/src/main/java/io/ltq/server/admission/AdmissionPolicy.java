@@ -100,6 +100,7 @@ final class AdmissionPolicy {
             return isStalled
                     || sample.delaySeconds() >= MAX_DELAY_SECONDS
                     || sample.memoryUtilization() >= memoryLimit
+                    || (isBackground && sample.hasBodyBacklog())
                     || isBacklog(inFlight.getCompetingWork(isBackground));
         }
 
@@ -138,7 +139,7 @@ final class AdmissionPolicy {
     /** The one query of a new template that is foreground, so that the template is measured at any load. */
     private @Nullable Ticket probe;
 
-    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0);
+    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, false);
     private int nodeCount = 1;
 
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */

@@ -7,10 +7,12 @@ package io.ltq.server.admission;
  * @param delaySeconds the standing delay of the longest queue
  * @param memoryUtilization the used share of the memory for running queries
  * @param poolDelayedQueryCount see {@link LoadSources#poolDelayedQueryCount}
+ * @param hasBodyBacklog see {@link LoadSources#hasBodyBacklog}
  */
 record LoadSample(
         double intervalSeconds,
         double utilization,
         double delaySeconds,
         double memoryUtilization,
-        int poolDelayedQueryCount) {}
+        int poolDelayedQueryCount,
+        boolean hasBodyBacklog) {}

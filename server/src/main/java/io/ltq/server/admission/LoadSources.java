@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  * @param executors the other executors for which queries wait, grouped by the name of their queue in the metrics
  * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
  * @param parserWaitNanos the running total, over all queries, of the time that their bodies have waited for a thread
- * @param hasConnectionBacklog whether this node's requests wait for connections at most providers
+ * @param hasConnectionBacklog whether this node's requests wait for connections at most providers, or several users' for body buffers
+ * @param hasBodyBacklog whether any user's requests wait for body buffers
  * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection or a body buffer, which one provider can cause
  * @param memoryUtilization the used share of the memory for running queries
  */
@@ -29,5 +30,6 @@ public record LoadSources(
         LongSupplier backlogDelayNanos,
         LongSupplier parserWaitNanos,
         BooleanSupplier hasConnectionBacklog,
+        BooleanSupplier hasBodyBacklog,
         IntSupplier poolDelayedQueryCount,
         DoubleSupplier memoryUtilization) {}

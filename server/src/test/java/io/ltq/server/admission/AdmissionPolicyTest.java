@@ -47,6 +47,22 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("bob")).isNotNull();
     }
 
+    @Test
+    void refusesOnlyUserWithMuchRunningWhileBodiesWaitForBuffers() {
+        Ticket measured = policy.admitQuery(createSubmission("alice"));
+        policy.recordUsage(measured, new QueryUsage(420, 0, 0, 0));
+        policy.releaseTicket(measured, false);
+        IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("alice")));
+        assertThat(hasRoom(createSubmission("alice"))).isTrue();
+
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true), List.of());
+
+        assertThat(policy.findRefusal(createSubmission("alice"))).isEqualTo(Refusal.NO_SPARE_CAPACITY);
+        assertThat(hasRoom(createSubmission("bob"))).isTrue();
+        recordSample(0.5, 0, 0);
+        assertThat(hasRoom(createSubmission("alice"))).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"600,1,false", "3,25,true"})
     void defersABurstOfANewShallowTemplateUntilItsSizeShows(
@@ -204,7 +220,7 @@ class AdmissionPolicyTest {
 
     @Test
     void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
-        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0);
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false);
         AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
         policy.recordSample(sample, List.of(peer.createReport()));
         assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
@@ -230,7 +246,7 @@ class AdmissionPolicyTest {
         runQuery("first", QueryUsage.NONE);
         IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
 
-        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount), List.of());
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false), List.of());
 
         assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
     }
@@ -240,7 +256,8 @@ class AdmissionPolicyTest {
         AdmissionPolicy limited = new AdmissionPolicy(2, 1, 0.25);
         double initialRate = limited.getWindowRate();
 
-        IntStream.range(0, 100).forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0), List.of()));
+        IntStream.range(0, 100)
+                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false), List.of()));
 
         assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
@@ -345,7 +362,7 @@ class AdmissionPolicyTest {
     }
 
     private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
-        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0), List.of());
+        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false), List.of());
     }
 
     private static Submission createSubmission(String user) {

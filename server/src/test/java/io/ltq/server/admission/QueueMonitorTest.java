@@ -47,6 +47,7 @@ class QueueMonitorTest {
                     () -> 0,
                     () -> parserWaitNanos,
                     () -> hasConnectionBacklog,
+                    () -> false,
                     () -> 0,
                     () -> 0),
             () -> nowNanos);

@@ -109,6 +109,7 @@ final class SimulatedNode {
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
                 podFetcher::hasWidespreadBacklog,
+                podFetcher::hasBodyBacklog,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
         admission = new AdmissionController(
