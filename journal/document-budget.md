@@ -103,11 +103,37 @@ per query and owner. That limit bounds what a pod gains by sending slowly: a tra
 | `turtle-600:6:20` | 25 | 32 `deadline` | 63 | 69.7 s |
 | The same again | 3 | 6 `deadline`, 13 `timeout`, 50 both | 48 | 69.1 s |
 
-**Still wrong:** the longer overload is accepted beyond what 60 s of extension cover, because admission does not see this queue. Most requests are also wasted: 54 s into the last run,
-17,680 documents had caused 296,162 retries. The likely cause is that a body beyond the budget for initial windows is reset and requested again without waiting for room. Such a wait was not tried.
+The longer overload was accepted beyond what 60 s of extension cover, because admission did not see this queue. Most requests were also wasted: 54 s into the last run,
+17,680 documents had caused 296,162 retries. The next section fixes both.
 
 | Rejected on paper | Why |
 | --- | --- |
 | Only the total limit of 300 s | One slow pod could hold a query five times as long |
 | Counting these overdue queries as a stall in admission | One slow provider could make the node refuse everyone |
 | No requests to an origin that has blocked transfers | One pod would delay the small documents of its whole provider |
+
+### Retries wait for a window, and admission sees the queue
+A body beyond the budget for initial windows was reset and requested again at once. In `BodyBacklogTest`, 2,048 stalled bodies caused 4,631 and 6,322 retries within 3 s, and now none.
+
+- **`DeferredRetries`** withholds the failure until a window is reserved for the whole body, and the repeated request takes that window. Windows are shared by user, so a bystander does not wait behind another user's queue.
+- **`BodyBacklog`** counts the users whose bodies have waited for a second. From one user on, the node refuses background queries, which include those of a user who has much running. From three on, the
+  backlog is widespread and it refuses all. The count is 0 while less than the budget is transferred in 8 s, since slow pods then hold it. These three values were not tuned.
+
+`benchmarks/formats/run --nodes 1 --pods 60 turtle-600:6:20`, on four cores of a shared machine, for diagnosis. The versions did not alternate, and each second load followed the first on the same node:
+
+| Version | Complete | Partial | `busy` | Median | Retries |
+| --- | --- | --- | --- | --- | --- |
+| Before | 6 | 114 | 0 | 69.0 s | over 500,000 |
+| Second load | 16 | 104 | 0 | 69.0 s | |
+| Deferred retries alone | 73 | 0 | 47 | 35.7 s | 4,881 |
+| Both changes | 31 | 0 | 89 | 19.6 s | 961 for both loads |
+| Second load | 37 | 0 | 83 | 11.9 s | |
+
+| Rejected on paper | Why |
+| --- | --- |
+| Repeating once space is free, without a reservation | All waiting requests would leave for the same space |
+| Reserving only an initial window | That budget is not shared by user |
+| Only `hasWidespreadBacklog` | It must ignore one user, and the benchmark is one user |
+
+**Limits:** the first burst is still accepted whole. A retry that needs no window leaves its reservation unused for 2 s, because looking for one would add work for every small document.
+One user's queue also refuses other users' very large queries and bursts of a new template. A slow pod can count as load if other large bodies supply the throughput.

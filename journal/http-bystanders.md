@@ -50,5 +50,5 @@ A server may send 128 KiB of a body; more is reserved first, and announced by WI
 | A body must leave its own size free | Failed the test: 40 growing bodies each took their share, until a bystander of 512 KiB found none |
 | A user must leave as much free as they hold | Chosen |
 
-Bytes within the initial window cannot be refused in advance. They have a budget of the same size, beyond which a request is repeated; that takes
+Bytes within the initial window cannot be refused in advance. They have a budget of the same size, beyond which a request is [repeated once it has a window](document-budget.md#retries-wait-for-a-window-and-admission-sees-the-queue); that takes
 about 650 unfinished windows per GiB of heap, and wastes at most 128 KiB each.
