@@ -117,7 +117,8 @@ Of 101,060 terms written as TSV, Jena could not read ten. Nine were ill-formed d
 | `MembershipProtocolTest` | The first permits return 0.3-0.4 s sooner, and the others one reduced lease later | Follows the protocol; both stages are still bounded |
 | `IdempotencyTest`, `DpopSignInTest` | They wait until the registrars have imported their keys before one becomes unreachable | Follows the rule that a registrar abstains until then. New cases cover joins without that wait |
 | The same two, with joining nodes | One key at two nodes that no other node knows yet, instead of twenty keys after a join | As strict: the imports now certainly come after the key's use |
-| `QueryRoutingTest.reportsTheTimeLost...` | It failed once on `"parsers":0`. A cause below 1 ms is now omitted, and the test allows a longer real wait for a thread | Changed in this review, so not checked independently. The injected delay is still exact |
+| `QueryRoutingTest.reportsTheTimeLost...` | It failed once on `"parsers":0`. A cause below 1 ms is now omitted, and the test allows a longer real wait for a thread | As strict, by a second reader: `cluster` is exactly 2,000 ms, `parsers` is the only other cause allowed, and it bounds the total. Without it, the total may be 1 ms more, for rounding |
+| `ShardBalancingTest` (d1c615d) | A slow node keeps 5-11% of the shards, not 8-11%, and the others up to 25%, not 23%. After its recovery all have 15-22%, not 19-21% | Looser, by a second reader. The slow node has 7% and then 16%, so the old lower bounds fail; that follows [the new rule](shard-balancing.md). The others have 22-23% and then 20-21%, so the upper bounds need not have changed. The checks of permits and of unmoved shards remain, and two are new |
 | `KeyRegistryTest` | After three nodes fail, an unaffected key is bound, where a proof was spent | Follows the stricter rule for old proofs, which has its own case |
 | `QueryRoutingTest`, `BindingStorageTest`, `LargeDocumentTest`, `NodeFailureTest`, `PacketDelayTest`, `RestartTest` | New signatures and cases | As strict or stricter |
 
