@@ -96,6 +96,8 @@ Each run was offered 400 homepages a second, on its own set of 60 machines. Rati
 | Shards [weighed by delay](shard-balancing.md#back-to-the-delay), heap touched at the start | 376 | 33 | 1.50, 1.54, 1.72 | Void: a simulator paused for 370 ms. Settings varied |
 | 13a3420, default | about 280 | | | Stopped after nine minutes and not scored. Older processors, and no huge pages |
 | e3353e2, default | 387 | 34 | 1.57, 1.54, 1.57 | Ten minutes |
+| [Shards by equal utilization](shard-balancing.md#equal-utilization), admission varied | | | | The record was lost. The window limited admission throughout, at a mean delay of 9 ms and of 14 |
+| 96c32bf, default | 295 | 46 | 1.71, 1.64, 2.17 | Ten minutes. Void: a simulator paused for 496 ms. Minutes 3-8 had 1.59-1.72, 1.51-1.61 and 1.47-1.54 |
 
 The fourth run showed a defect that every experiment had hidden by setting the initial heap size: on JDK 25, Shenandoah gets no huge pages for regions that it commits later. A node had 63 MB
 of them, and its system time doubled whenever its queues spiked. The heap is now committed at the start. The next run had newer processors, so the gain is not isolated.

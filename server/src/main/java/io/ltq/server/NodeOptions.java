@@ -95,7 +95,7 @@ public final class NodeOptions {
             paramLabel = "DURATION",
             converter = DurationConverter.class,
             description =
-                    "How long a node runs generated queries before it joins, so that its first real ones are fast (default: 8s).")
+                    "How long a node runs generated queries before it joins, so that its first real ones are faster (default: 8s).")
     Duration warmUpDuration = Duration.ofSeconds(8);
 
     @Option(

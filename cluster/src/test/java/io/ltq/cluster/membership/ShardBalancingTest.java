@@ -28,11 +28,11 @@ class ShardBalancingTest {
         reportLoads(110, index -> computeLoad(index, index == SLOW_INDEX ? 2 : 1));
         assertThat(getSharePercent(SLOW_INDEX)).isBetween(5, 11);
         assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent))
-                .allMatch(percent -> percent >= 20 && percent <= 25);
+                .allMatch(percent -> percent >= 20 && percent <= 23);
 
         reportLoads(200, index -> computeLoad(index, 1));
         assertThat(IntStream.range(0, 5).map(this::getSharePercent))
-                .allMatch(percent -> percent >= 15 && percent <= 22);
+                .allMatch(percent -> percent >= 15 && percent <= 21);
     }
 
     @Test

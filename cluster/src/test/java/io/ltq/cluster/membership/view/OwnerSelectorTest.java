@@ -12,9 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnerSelectorTest {
-    private static final int NODE_COUNT = 60;
+    private static final int MEMBER_COUNT = 60;
 
-    private final List<Registration> candidates = IntStream.range(0, NODE_COUNT)
+    private final List<Registration> candidates = IntStream.range(0, MEMBER_COUNT)
             .mapToObj(id -> new Registration(
                     id, new Member("node-" + id, 1, "127.0.0.1", id, id, ""), MemberState.ACTIVE, 1, 1, 0))
             .toList();
@@ -24,7 +24,7 @@ class OwnerSelectorTest {
     void movesOnlyTheShardsOfALostNodeAndSpreadsThem(boolean hasTable) {
         ShardTable table = hasTable ? createEqualRanges() : ShardTable.EMPTY;
         OwnerSelector before = new OwnerSelector(candidates, table);
-        OwnerSelector after = new OwnerSelector(candidates.subList(1, NODE_COUNT), table);
+        OwnerSelector after = new OwnerSelector(candidates.subList(1, MEMBER_COUNT), table);
 
         List<Integer> movedShards = IntStream.range(0, SHARD_COUNT)
                 .filter(shard -> !before.findOwner(shard).equals(after.findOwner(shard)))
@@ -34,13 +34,13 @@ class OwnerSelectorTest {
         assertThat(movedShards).map(before::findOwner).containsOnly(candidates.get(0));
         Map<Registration, Long> gainByOwner =
                 movedShards.stream().collect(Collectors.groupingBy(after::findOwner, Collectors.counting()));
-        assertThat(gainByOwner.values()).allMatch(gain -> gain < 0.12 * SHARD_COUNT / NODE_COUNT);
+        assertThat(gainByOwner.values()).allMatch(gain -> gain < 0.12 * SHARD_COUNT / MEMBER_COUNT);
     }
 
     private static ShardTable createEqualRanges() {
-        return new ShardTable(IntStream.range(0, NODE_COUNT)
+        return new ShardTable(IntStream.range(0, MEMBER_COUNT)
                 .mapToObj(id -> new ShardTable.Range(
-                        id * SHARD_COUNT / NODE_COUNT, (id + 1) * SHARD_COUNT / NODE_COUNT, "node-" + id))
+                        id * SHARD_COUNT / MEMBER_COUNT, (id + 1) * SHARD_COUNT / MEMBER_COUNT, "node-" + id))
                 .toList());
     }
 }
