@@ -132,3 +132,5 @@ A full run at 4ded3c8, on a machine with a load average of up to 100, failed two
 **Open: `HotPodTest` measures the machine.** Its last round must accept 1,000 queries a second without `busy`. It passed in that run, and failed in two later ones
 with 9-51% refused. In the second of those, 50 to 200 threads were runnable on 32 cores, tasks waited up to 36 ms for a query loop in those rounds, and admission shrank its window
 as it should. No promise was broken, and a fourth run passed at a load average of about 30. The test is unchanged.
+
+The upper bounds of `ShardBalancingTest` are as they were again.
