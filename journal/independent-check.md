@@ -157,3 +157,30 @@ Timeouts of healthy documents in one run disappeared once each origin of the che
 | `OwnerSelectorTest` | Was deleted, and its replacement did not check which shards move when a node leaves. Restored |
 | `ShardBalancingTest` | Exact shares had become 17-23%. Now 19-21% |
 | `RandomFaultTest` | The same 60 seeds in total. It now also asserts that tables change |
+
+## At 96c32bf
+
+Another check, written from the contract without reading the source, runs four nodes on 12 shared cores against 3,016 pods on two HTTP/1.1 origins. Bodies carry their
+reader and a serial number. Each second it offers 10 feed queries in `demand` and `query` pairs, 30 queries to 16 nearly saturated pods, 15 or 30 keys and as many proofs;
+the last run offers 2 and 1 queries. Keys and proofs are repeated on random nodes for up to 50 s. The verifier has its own evaluation of the four templates, and reported
+dropped rows and changed users that were injected into the records.
+
+| | Default warm-up, three runs | `--warm-up 0s`, one run, load average about 50 on 32 cores |
+| --- | --- | --- |
+| Faults | 13 restarts of two nodes, 3 of one, 4 pauses of 2 to 10 s, 2 kills while a pod server is paused | 18 restarts of two nodes, each 0 to 8 s after the previous two were ready |
+| Accepted queries, resumed | 14,064, 942 | 4,469, 143 |
+| Repeated proofs accepted | 0 of 23,641 | 0 of 9,425 |
+| Repeated keys that ran twice | 0 of 7,780 | **1** of 3,932 |
+| Other bodies accepted, refused with 422 | 0, 6,341 | **1**, 2,533 |
+| Calls with a bound key that got `busy` | 0 | **13** |
+
+Rows, offsets, labels, reached URLs, freshness, isolation, sharing and `required` were right, and all 1,530 complete pairs had equal rows. Eleven arrivals at one pod spanned at least 1,010 ms.
+
+**A ready node can lack keys.** All 15 wrong responses concern keys accepted while two nodes were down. The two nodes that had the records were then killed at most 1 s after the others
+answered `/readyz` with 200. The guarantee excludes keys whose every holder is down, but readiness does not show that a node has caught up. The `busy` responses suggest that those
+keys were taken for new ones. Four such transitions with the default warm-up did not reproduce it. Not fixed.
+
+In the same run, the cluster accepted only 4,469 of 17,503 queries, and one client gave up after 90 s of resumes, the last of which got 503 or no response. Whether that query could be resumed later is unknown.
+In the first two runs, 239 entries of the nearly saturated pods were skipped with `deadline`, and labelled so.
+
+Not covered: coordinator faults, partitions, lost disks, power loss, three nodes down, DPoP or client credentials toward pods, uniform origins, redirects, HTTP/2, TLS, retention and deliberate overload.
