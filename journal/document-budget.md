@@ -136,4 +136,6 @@ A body beyond the budget for initial windows was reset and requested again at on
 | Only `hasWidespreadBacklog` | It must ignore one user, and the benchmark is one user |
 
 **Limits:** the first burst is still accepted whole. A retry that needs no window leaves its reservation unused for 2 s, because looking for one would add work for every small document.
+Each overdrawn body costs an RST_STREAM frame, and Netty's server closes a connection at more than 200 within 30 s. Its other requests are then repeated as bystanders, and its windows become free.
+That made the assertion of no retries fail in 3 of 12 repetitions, exactly those with a closed connection; in 12 of 12 with a limit of 50, and in none without a limit. Each case now has its own test.
 One user's queue also refuses other users' very large queries and bursts of a new template. A slow pod can count as load if other large bodies supply the throughput.

@@ -36,6 +36,8 @@ class BodyBacklogTest extends LoopbackFixture {
     @EnumSource
     void repeatsRequestOnceAndOnlyAfterSpaceIsReserved(Protocol protocol) {
         TestServer server = startStalledServer(protocol);
+        // Closing a connection would free its windows, after which retries are correct.
+        server.maxResetCount = 0;
         requestDocuments(server, "alice", DOCUMENT_COUNT);
         await().atMost(30, SECONDS).until(() -> sessions.get(0).getFaultDelayNanos() > SECONDS.toNanos(3));
         assertThat(getFetcher().getCount(FetchCounter.RETRIES)).isZero();
@@ -45,6 +47,20 @@ class BodyBacklogTest extends LoopbackFixture {
         await().atMost(60, SECONDS).until(() -> fetchedCount.get() == DOCUMENT_COUNT);
         assertThat(getFetcher().getCount(FetchCounter.RETRIES)).isPositive();
         assertThat(server.calls).hasSizeLessThan(2 * DOCUMENT_COUNT);
+    }
+
+    @Test
+    void fetchesAllBodiesFromServerThatLimitsStreamResets() {
+        TestServer server = startStalledServer(Protocol.HTTP_2);
+        server.maxResetCount = 50;
+        requestDocuments(server, "alice", DOCUMENT_COUNT);
+        await().atMost(30, SECONDS)
+                .until(() -> server.calls.stream()
+                        .anyMatch(call -> !call.getConnection().isOpen()));
+
+        lastBytesAllowed.complete(null);
+
+        await().atMost(60, SECONDS).untilAsserted(() -> assertThat(fetchedCount).hasValue(DOCUMENT_COUNT));
     }
 
     @Test

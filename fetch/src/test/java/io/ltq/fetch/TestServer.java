@@ -112,6 +112,8 @@ final class TestServer implements AutoCloseable {
     private final Channel listener;
     volatile Http2Settings settings = Http2Settings.defaultSettings().maxHeaderListSize(100_000);
     volatile boolean announcesHeadLimit = true;
+    /** An HTTP/2 connection is closed when it receives more RST_STREAM frames within 30 s; 0 means no limit. */
+    volatile int maxResetCount = 200;
 
     TestServer(Protocol protocol, SslContext tls, Consumer<Call> handler) {
         this.protocol = protocol;
@@ -164,8 +166,10 @@ final class TestServer implements AutoCloseable {
     /** Netty's decoder takes its limit from the settings that the codec is built with, and announces them when it is added. */
     private Http2FrameCodec createHttp2Codec() {
         Http2Settings announced = new Http2Settings().copyFrom(settings);
-        Http2FrameCodec codec =
-                Http2FrameCodecBuilder.forServer().initialSettings(announced).build();
+        Http2FrameCodec codec = Http2FrameCodecBuilder.forServer()
+                .initialSettings(announced)
+                .decoderEnforceMaxRstFramesPerWindow(maxResetCount, 30)
+                .build();
         if (!announcesHeadLimit) {
             announced.remove(Http2CodecUtil.SETTINGS_MAX_HEADER_LIST_SIZE);
         }
