@@ -102,6 +102,9 @@ Each run was offered 400 homepages a second, on its own set of 60 machines. Rati
 The fourth run showed a defect that every experiment had hidden by setting the initial heap size: on JDK 25, Shenandoah gets no huge pages for regions that it commits later. A node had 63 MB
 of them, and its system time doubled whenever its queues spiked. The heap is now committed at the start. The next run had newer processors, so the gain is not isolated.
 
+To see whether the code explains 295 against 387, 96c32bf alternated with bf8a9fe, a close successor of e3353e2, on five pinned nodes of one machine. It served 37.6, 48.8 and 49.9 a second at 41.5, 31.1 and 29.9 µs,
+against 35.5, 33.8 and 47.9 at 40.6, 41.7 and 31.1 µs. The host was contended during the first four runs, so only the last pair is comparable. It shows no regression at this size; one that needs 60 nodes is not excluded.
+
 The profile of the third run is flat. The roofline is 12 µs per document, and the target 22.
 
 | Part | Share | µs |
