@@ -134,7 +134,7 @@ public final class ReferenceEngine {
         if (world.getHealth(PodContent.getPod(document), START_EPOCH_MILLIS) != PodHealth.WORKING) {
             entry.put("outcome", "failed").put("reason", "timeout").put("detail", "no response in 3 s");
         } else if (response.getStatus() == 200) {
-            documents.addDocument(url, response.getContentType(), response.copyBody());
+            documents.addDocument(url, response.getContentType(), response.copyBody(), null);
             entry.put("outcome", "read")
                     .put("sha256", hashBody(response))
                     .put("access", response.isPublic() ? "anonymous" : "credentialed")

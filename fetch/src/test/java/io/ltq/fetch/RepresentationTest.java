@@ -3,6 +3,7 @@ package io.ltq.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.rdf.ContextLinks;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.TestServer.Protocol;
@@ -80,6 +81,28 @@ class RepresentationTest extends LoopbackFixture {
                 .getOrigin();
 
         assertThat(fetchContext(origin + "/a/context")).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"type, first", ContextLinks.RELATION + ", second"})
+    void keepsLinkedContextUnlessRevalidationNamesAnother(String relation, String expectedContext) {
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            if (call.headers().contains("if-none-match")) {
+                call.sendResponse(304, new byte[0], "link", "<second>; rel=\"" + relation + "\"");
+            } else {
+                String link = "<first>; rel=\"" + ContextLinks.RELATION + "\"";
+                call.sendResponse(
+                        200, new byte[1 << 20], "content-type", "application/json", "etag", "\"1\"", "link", link);
+            }
+        });
+        String container = server.getOrigin() + "/a/";
+        fetchDocument(container + "doc");
+
+        assertThat(fetchDocument(container + "doc"))
+                .hasFieldOrPropertyWithValue(
+                        "contentType",
+                        ContextLinks.replaceUrls("application/json", List.of(container + expectedContext)));
+        assertThat(server.calls).anyMatch(call -> call.headers().contains("if-none-match"));
     }
 
     private FetchResult fetchContext(String url) {

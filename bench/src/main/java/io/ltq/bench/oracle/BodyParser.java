@@ -50,7 +50,7 @@ final class BodyParser {
     }
 
     /** Returns the triples of all graphs of {@code body}, or throws {@link RiotException}. */
-    Graph parseBody(String url, String contentType, byte[] body) {
+    Graph parseBody(String url, String contentType, byte[] body, @Nullable String contextUrl) {
         Graph graph = GraphMemFactory.createDefaultGraphSameTerm();
         StreamRDF sink = new StreamRDFBase() {
             @Override
@@ -64,7 +64,8 @@ final class BodyParser {
             }
         };
         ContentType type = ContentType.create(contentType.toLowerCase(Locale.ROOT));
-        switch (type.getContentTypeStr()) {
+        String mediaType = type.getContentTypeStr();
+        switch (mediaType.endsWith("+json") ? "application/json" : mediaType) {
             // Some servers label TriG as Turtle, of which it is a superset.
             case "text/turtle",
                     "application/turtle",
@@ -76,8 +77,7 @@ final class BodyParser {
             case "application/n-triples" -> runParser(RDFParser.fromString(decodeText(type, body), Lang.NT), url, sink);
             case "application/n-quads", "application/nquads", "text/x-nquads" ->
                 runParser(RDFParser.fromString(decodeText(type, body), Lang.NQ), url, sink);
-            case "application/ld+json", ACTIVITY_STREAMS_TYPE, "application/json" ->
-                parseJsonLd(url, type.getContentTypeStr(), decodeText(type, body), sink);
+            case "application/json" -> parseJsonLd(url, mediaType, contextUrl, decodeText(type, body), sink);
             case "application/rdf+xml", "application/xml", "text/xml" ->
                 runParser(RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.RDFXML), url, sink);
             default -> throw new RiotException("contentType " + contentType + " is not an RDF format");
@@ -113,13 +113,16 @@ final class BodyParser {
                 .parse();
     }
 
-    private void parseJsonLd(String url, String mediaType, String text, StreamRDF sink) {
-        if (mediaType.equals("application/json") && !text.contains("\"@context\"") && !text.contains("\"@id\"")) {
-            throw new RiotException("the application/json body has neither @context nor @id");
-        }
+    private void parseJsonLd(String url, String mediaType, @Nullable String contextUrl, String text, StreamRDF sink) {
         JsonLdOptions options = new JsonLdOptions((iri, loaderOptions) -> loadContext(iri.toString()));
-        if (mediaType.equals(ACTIVITY_STREAMS_TYPE) && !text.contains("\"@context\"")) {
+        boolean isOtherJson = !mediaType.equals("application/ld+json");
+        boolean hasContext = text.contains("\"@context\"");
+        if (isOtherJson && contextUrl != null) {
+            options.setExpandContext(contextUrl);
+        } else if (mediaType.equals(ACTIVITY_STREAMS_TYPE) && !hasContext) {
             options.setExpandContext(ACTIVITY_STREAMS_CONTEXT);
+        } else if (isOtherJson && !hasContext && !text.contains("\"@id\"")) {
+            throw new RiotException("the " + mediaType + " body has neither @context nor @id");
         }
         runParser(RDFParser.fromString(text, Lang.JSONLD).set(LangJSONLD11.JSONLD_OPTIONS, options), url, sink);
     }

@@ -28,10 +28,11 @@ public final class DocumentGraphs {
     /**
      * Adds a document. Its blank nodes are its own, and all graphs of a quad format count as its triples.
      *
+     * @param contextUrl the JSON-LD context that the response's Link field names
      * @throws RiotException if {@code body} is not RDF of {@code contentType}
      */
-    public void addDocument(String url, String contentType, byte[] body) {
-        graphs.put(url, parser.parseBody(url, contentType, body));
+    public void addDocument(String url, String contentType, byte[] body, @Nullable String contextUrl) {
+        graphs.put(url, parser.parseBody(url, contentType, body, contextUrl));
     }
 
     public void addRedirect(String url, String location) {

@@ -173,7 +173,10 @@ public final class AnswerVerifier {
         }
         try {
             documents.addDocument(
-                    entry.url(), body.get().contentType(), body.get().bytes());
+                    entry.url(),
+                    body.get().contentType(),
+                    body.get().bytes(),
+                    body.get().contextUrl());
             return true;
         } catch (RiotException exception) {
             collector.addViolation(Check.OUTCOME, entry.url() + " is read but malformed: " + exception.getMessage());

@@ -6,8 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What pods serve to the user of one query. */
 public interface DocumentSource {
-    /** A response body after content decoding. */
-    record Body(String contentType, byte[] bytes) {}
+    /** A response body after content decoding; {@code contextUrl} is the JSON-LD context that its Link field names. */
+    record Body(String contentType, byte[] bytes, @Nullable String contextUrl) {
+        public Body(String contentType, byte[] bytes) {
+            this(contentType, bytes, null);
+        }
+    }
 
     /**
      * Returns every body that the user could have obtained for a {@code read} entry, the most likely first. The

@@ -192,7 +192,7 @@ final class EntryVerifier implements DocumentSource {
         Response response = getInitialResponse(document);
         try {
             new DocumentGraphs(this::findJsonLdContext)
-                    .addDocument(url, response.getContentType(), response.copyBody());
+                    .addDocument(url, response.getContentType(), response.copyBody(), null);
             return false;
         } catch (RiotException exception) {
             return response.getStatus() == 200;

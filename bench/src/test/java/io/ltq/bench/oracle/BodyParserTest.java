@@ -34,7 +34,7 @@ class BodyParserTest {
             application/xml | <r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns="http://pod.test/"><r:Description r:about=""><p>é</p></r:Description></r:RDF>
             """)
     void readsEachMediaType(String contentType, String body) {
-        assertThat(parser.parseBody(URL, contentType, body.getBytes(UTF_8)).stream())
+        assertThat(parser.parseBody(URL, contentType, body.getBytes(UTF_8), null).stream())
                 .containsExactly(Triple.create(
                         NodeFactory.createURI(URL),
                         NodeFactory.createURI("http://pod.test/p"),
@@ -50,7 +50,7 @@ class BodyParserTest {
             text/plain | <> <p> 1 .
             """)
     void rejectsBodyThatIsNotRdfInUtf8(String contentType, String body) {
-        assertThatThrownBy(() -> parser.parseBody(URL, contentType, body.getBytes(ISO_8859_1)))
+        assertThatThrownBy(() -> parser.parseBody(URL, contentType, body.getBytes(ISO_8859_1), null))
                 .isInstanceOf(RiotException.class);
     }
 }

@@ -21,8 +21,8 @@ final class TestDocuments {
 
     static DocumentGraphs parseDocuments(Map<String, String> turtleByName) {
         DocumentGraphs documents = new DocumentGraphs(url -> null);
-        turtleByName.forEach((name, turtle) ->
-                documents.addDocument(BASE + name, "text/turtle; charset=UTF-8", (PREFIX + turtle).getBytes(UTF_8)));
+        turtleByName.forEach((name, turtle) -> documents.addDocument(
+                BASE + name, "text/turtle; charset=UTF-8", (PREFIX + turtle).getBytes(UTF_8), null));
         return documents;
     }
 

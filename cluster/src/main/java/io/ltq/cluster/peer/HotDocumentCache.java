@@ -28,7 +28,12 @@ final class HotDocumentCache {
 
     private record Entry(String url, @Nullable PredicateSet predicates, Fetched document) {
         static int countBytes(@Nullable Entry entry) {
-            return entry == null ? 0 : ENTRY_OVERHEAD_BYTES + entry.url.length() + entry.document.body().length;
+            return entry == null
+                    ? 0
+                    : ENTRY_OVERHEAD_BYTES
+                            + entry.url.length()
+                            + entry.document.contentType().length()
+                            + entry.document.body().length;
         }
     }
 

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.Locale;
 import org.apache.jena.atlas.web.ContentType;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class DocumentScanner {
     private String contentType = "";
     private @Nullable RdfSyntax syntax;
     private Charset charset = UTF_8;
+    private List<String> contextUrls = List.of();
 
     DocumentScanner(TermSink terms) {
         collector = new TripleCollector(terms);
@@ -54,7 +56,7 @@ final class DocumentScanner {
                     yield true;
                 }
                 case JSON_LD, ACTIVITY_STREAMS, JSON ->
-                    getJsonLdParser().parseBody(transcodeBody(document), bodySyntax, contexts);
+                    getJsonLdParser().parseBody(transcodeBody(document), bodySyntax, contextUrls, contexts);
                 case RDF_XML, XML -> {
                     if (budget.isForEventLoop()) {
                         throw new ParseAbortedException(ParseResult.OVER_BUDGET);
@@ -79,7 +81,8 @@ final class DocumentScanner {
 
     private RdfSyntax selectSyntax(String newContentType) {
         if (!newContentType.equals(contentType)) {
-            charset = parseCharset(newContentType);
+            charset = parseCharset(ContextLinks.removeUrls(newContentType));
+            contextUrls = ContextLinks.listUrls(newContentType);
             syntax = RdfSyntax.findByContentType(newContentType);
             contentType = newContentType;
         }

@@ -19,7 +19,10 @@ public enum RdfSyntax {
     JSON_LD("application/ld+json"),
     /** JSON-LD whose context, if it names none, is that of Activity Streams 2.0. */
     ACTIVITY_STREAMS("application/activity+json"),
-    /** JSON-LD if it contains {@code "@context"} or {@code "@id"}, and otherwise not RDF. */
+    /**
+     * Also any other {@code +json} type. JSON-LD if it has {@link ContextLinks}, {@code "@context"} or {@code "@id"}, and
+     * otherwise not RDF.
+     */
     JSON("application/json"),
     RDF_XML("application/rdf+xml"),
     /** RDF/XML if its root element is {@code rdf:RDF}, and otherwise not RDF. */
@@ -42,9 +45,10 @@ public enum RdfSyntax {
 
     /** Returns the syntax that a Content-Type value names, in any letter case and with any parameters, or null. */
     public static @Nullable RdfSyntax findByContentType(String contentType) {
-        int parametersStart = contentType.indexOf(';');
-        String mediaType = parametersStart < 0 ? contentType : contentType.substring(0, parametersStart);
-        return BY_MEDIA_TYPE.get(mediaType.strip().toLowerCase(Locale.ROOT));
+        String mediaType =
+                ContextLinks.removeUrls(contentType).split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+        RdfSyntax syntax = BY_MEDIA_TYPE.get(mediaType);
+        return syntax == null && mediaType.endsWith("+json") ? JSON : syntax;
     }
 
     /** Returns whether {@code contentType} names one of the JSON syntaxes. */

@@ -87,6 +87,9 @@ public record PodResponse(
                 ? redirected.location().length()
                 : 0;
         return targetLength
+                + (result instanceof FetchResult.Fetched fetched
+                        ? fetched.contentType().length()
+                        : 0)
                 + (entityTag == null ? 0 : entityTag.length())
                 + directives.fields().getValueBytes();
     }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.ContextLinks;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
@@ -20,6 +21,7 @@ import io.ltq.fetch.pod.OriginRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
@@ -68,7 +70,7 @@ public final class ResponseInterpreter {
                 body,
                 new Metadata(
                         head.getStatus(),
-                        getContentType(head),
+                        addContextLinks(getContentType(head), request.url(), head),
                         head.getField(Field.ETAG),
                         CacheDirectives.Fields.of(head),
                         request.sentAtNanos()));
@@ -82,7 +84,7 @@ public final class ResponseInterpreter {
             CharSequence entityTag = head.getField(Field.ETAG);
             Metadata metadata = new Metadata(
                     revalidated.status(),
-                    stored.contentType(),
+                    addContextLinks(stored.contentType(), request.url(), head),
                     entityTag == null ? revalidated.entityTag() : entityTag,
                     revalidated.directives().fields().mergeWith(fields),
                     revalidated.transferredAtNanos());
@@ -187,6 +189,24 @@ public final class ResponseInterpreter {
         return LinkField.findAlternate(links, RdfSyntax.JSON_LD.getMediaType())
                 .map(reference -> resolveReference(url, reference))
                 .orElse(null);
+    }
+
+    /** Returns {@code contentType} with the contexts that {@code head} links to. Only JSON other than JSON-LD has any. */
+    private static String addContextLinks(String contentType, DocumentUrl url, ResponseHead head) {
+        String links = head.getField(Field.LINK);
+        if (links == null
+                || !links.contains(ContextLinks.RELATION)
+                || !RdfSyntax.isJson(contentType)
+                || RdfSyntax.findByContentType(contentType) == RdfSyntax.JSON_LD) {
+            return contentType;
+        }
+        // A second context fails the document, as does an unresolved reference.
+        List<String> contextUrls = LinkField.listTargets(links, ContextLinks.RELATION).stream()
+                .distinct()
+                .limit(2)
+                .map(reference -> requireNonNullElse(resolveReference(url, reference), reference))
+                .toList();
+        return contextUrls.isEmpty() ? contentType : ContextLinks.replaceUrls(contentType, contextUrls);
     }
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */

@@ -25,7 +25,7 @@ public final class LinkField {
                 .findFirst();
     }
 
-    static List<String> listTargets(String field, String relation) {
+    public static List<String> listTargets(String field, String relation) {
         return streamLinks(field, relation).map(link -> link.group(1)).toList();
     }
 

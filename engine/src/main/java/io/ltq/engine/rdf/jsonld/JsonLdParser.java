@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.BaseIri;
 import io.ltq.engine.rdf.ByteSearch;
+import io.ltq.engine.rdf.ParseAbortedException;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.TripleCollector;
 import java.util.Arrays;
@@ -28,9 +29,16 @@ public final class JsonLdParser {
         terms = new TermStack(tape, collector);
     }
 
-    /** Passes on the triples of all graphs. Returns false if {@code syntax} is that of any JSON and the body is not RDF. */
-    public boolean parseBody(byte[] body, RdfSyntax syntax, JsonLdContexts contexts) {
-        if (syntax == RdfSyntax.JSON && !containsMarker(body)) {
+    /**
+     * Passes on the triples of all graphs. Returns false if {@code syntax} is that of any JSON and the body is not RDF.
+     *
+     * @param contextUrls the contexts that the response's Link field names
+     */
+    public boolean parseBody(byte[] body, RdfSyntax syntax, List<String> contextUrls, JsonLdContexts contexts) {
+        if (contextUrls.size() > 1) {
+            throw ParseAbortedException.ofSyntaxError("the Link header names more than one JSON-LD context");
+        }
+        if (syntax == RdfSyntax.JSON && contextUrls.isEmpty() && !containsMarker(body)) {
             return false;
         }
         tape.scanBody(body);
@@ -41,7 +49,9 @@ public final class JsonLdParser {
         terms.startDocument(base);
         ContextProcessor processor = new ContextProcessor(contexts, collector, tape, base);
         ActiveContext context = ActiveContext.INITIAL;
-        if (syntax == RdfSyntax.ACTIVITY_STREAMS
+        if (!contextUrls.isEmpty()) {
+            context = processor.applyImplied(context, contextUrls.get(0), JsonTape.ROOT);
+        } else if (syntax == RdfSyntax.ACTIVITY_STREAMS
                 && tape.isObject(JsonTape.ROOT)
                 && tape.findContext(JsonTape.ROOT) == JsonTape.NO_TOKEN) {
             context = processor.applyImplied(context, ACTIVITY_STREAMS_CONTEXT, JsonTape.ROOT);
