@@ -27,6 +27,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Bodies or triples between nodes](owner-side-parsing.md)
 - [What a document may cost](document-budget.md)
 - [Asking for the right representation](content-negotiation.md)
+- [Complete answers that lack expected rows](missing-row-hints.md)
 
 ## The pod limit and caching
 

@@ -106,6 +106,7 @@ export class TraversalView {
       createElement("p", "inline-list", summary, ...reasonButtons),
       ...end.unreadSeeds.map((seed) => createNote("Seed not read: ", seed)),
       ...end.unmatchedPatterns.map((pattern) => createNote("No triple matched: ", pattern)),
+      ...(end.hints ?? []).map((hint) => createElement("p", "", hint)),
     );
     if (!end.incompletePatterns?.length || isLimitOnlyReason(end.reasons)) return;
     const notes = end.incompletePatterns.map(({ pattern, documentCount }) =>

@@ -124,6 +124,8 @@ export interface EndEvent {
   unmatchedPatterns: string[];
   /** Absent if an earlier version of the server ended the query. */
   incompletePatterns?: IncompletePattern[];
+  /** Sentences that say why the answer may lack rows although no document failed. */
+  hints?: string[];
 }
 
 /** The server's `error` event is not a member: the client throws it as an LtqError. */

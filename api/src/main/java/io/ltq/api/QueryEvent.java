@@ -1,9 +1,11 @@
 package io.ltq.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One event of a query's result stream. */
@@ -43,6 +45,8 @@ public sealed interface QueryEvent {
     /**
      * Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer, and
      * {@code incompletePatterns} a partial one. The last is null if an earlier version ended the query.
+     *
+     * @param hints sentences that say why the answer may lack rows although no document failed
      */
     record End(
             Completeness status,
@@ -51,8 +55,13 @@ public sealed interface QueryEvent {
             Map<Reason, Integer> reasons,
             List<String> unreadSeeds,
             List<String> unmatchedPatterns,
-            @Nullable List<IncompletePattern> incompletePatterns)
-            implements QueryEvent {}
+            @Nullable List<IncompletePattern> incompletePatterns,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hints)
+            implements QueryEvent {
+        public End {
+            hints = Objects.requireNonNullElse(hints, List.of());
+        }
+    }
 
     /** Ends a query that cannot keep its promises. */
     record Failure(ErrorCode code, String detail) implements QueryEvent {}

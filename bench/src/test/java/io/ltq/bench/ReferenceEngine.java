@@ -160,6 +160,7 @@ public final class ReferenceEngine {
                 Map.of(Reason.TIMEOUT, failedCount),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 

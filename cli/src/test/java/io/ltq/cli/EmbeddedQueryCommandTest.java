@@ -208,6 +208,13 @@ class EmbeddedQueryCommandTest {
     }
 
     @Test
+    void printsHints() {
+        assertThat(runQuery("ASK { <card#me> :knows ?friend GRAPH <other> { ?s ?p ?o } }")
+                        .errorOutput())
+                .contains("There is no graph <" + origin + "/alice/other>");
+    }
+
+    @Test
     void explainsCountOfZero() {
         String query = "SELECT (COUNT(*) AS ?count) { <" + origin + "/alice/card#me> <urn:example:missing> ?note }";
 

@@ -86,6 +86,7 @@ public final class EventPrinter {
             end.unmatchedPatterns()
                     .forEach(pattern -> status.println("No triple matched " + Terminal.escapeText(pattern)));
         }
+        end.hints().forEach(hint -> status.println(Terminal.escapeText(hint)));
     }
 
     private static String formatCounts(Map<? extends WireNamed, Integer> counts) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.jena.shared.PrefixMapping;
+import org.apache.jena.sparql.core.TriplePath;
 
 /**
  * Moves one query's data from traversal through evaluation to the log, in bounded rounds. It holds all of the query's
@@ -192,16 +193,18 @@ final class QueryPipeline {
         DocumentTable documents = traversal.getDocuments();
         ExecutionSnapshot snapshot = takeSnapshot();
         boolean isComplete = documents.isComplete();
+        int rowCount = context.state().getRows().getSize();
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
-                context.state().getRows().getSize(),
+                rowCount,
                 snapshot.getCounts(),
                 documents.getReasonCounts(),
                 context.query().getSeeds().stream()
                         .filter(seed -> !documents.isSeedRead(seed))
                         .toList(),
                 evaluator.listUnmatchedPatterns(),
-                isComplete ? List.of() : listIncompletePatterns());
+                isComplete ? List.of() : listIncompletePatterns(),
+                new MissingRowHints(context.query(), documents).listHints(rowCount));
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
@@ -242,14 +245,12 @@ final class QueryPipeline {
     private List<IncompletePattern> listIncompletePatterns() {
         CompiledRule rule = context.query().getRule();
         PrefixMapping prefixes = context.query().getPlan().getSyntax().getPrefixMapping();
-        int[] counts = traversal
-                .getDocuments()
-                .getLosses()
-                .countDocuments(rule.patterns().size(), rule::getRemainingPatterns);
+        List<TriplePath> patterns = rule.patterns().getPatterns();
+        int[] counts = traversal.getDocuments().getLosses().countDocuments(patterns.size(), rule::getRemainingPatterns);
         return IntStream.range(0, counts.length)
                 .filter(index -> counts[index] > 0)
                 .mapToObj(index -> new IncompletePattern(
-                        PatternFormatter.formatPattern(rule.patterns().get(index), prefixes), counts[index]))
+                        PatternFormatter.formatPattern(patterns.get(index), prefixes), counts[index]))
                 .toList();
     }
 

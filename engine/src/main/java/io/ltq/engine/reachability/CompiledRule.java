@@ -6,7 +6,6 @@ import io.ltq.api.Reachability;
 import io.ltq.engine.reachability.demand.DemandRule;
 import java.util.BitSet;
 import java.util.List;
-import org.apache.jena.sparql.core.TriplePath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ public record CompiledRule(
         @Nullable DemandRule demand,
         DocumentScope scope,
         PathAutomaton required,
-        List<TriplePath> patterns) {
+        QueryPatterns patterns) {
     private static final int MAX_DESCRIBED_LINES = 100;
 
     /** Returns the rule as it is reported for an execution in which NOW() is {@code nowEpochMillis}. */
@@ -34,6 +33,11 @@ public record CompiledRule(
                 reachability.path(),
                 reachability.within(),
                 demand == null ? null : demand.formatLinkQueries(nowEpochMillis));
+    }
+
+    /** Returns whether {@link #links} is the automaton of the query's chains. */
+    public boolean followsChains() {
+        return reachability.rule() == Reachability.Rule.QUERY || reachability.rule() == Reachability.Rule.DEMAND;
     }
 
     public String describeRule() {

@@ -84,6 +84,13 @@ public final class PathAutomaton implements LinkRule {
         return patternsByState.get(state);
     }
 
+    /** Returns the indexes of the query's patterns that any chain looks up. */
+    public BitSet collectReachedPatterns() {
+        BitSet indexes = new BitSet();
+        starts.forEach(start -> indexes.or(getRemainingPatterns(start.state())));
+        return indexes;
+    }
+
     /** Returns whether a step from a term in {@code state} also looks in the term's extended profile. */
     public boolean usesExtendedProfile(int state) {
         return profileStates.get(state);

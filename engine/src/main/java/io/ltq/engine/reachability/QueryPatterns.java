@@ -1,12 +1,14 @@
 package io.ltq.engine.reachability;
 
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
@@ -17,6 +19,7 @@ import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementBind;
 import org.apache.jena.sparql.syntax.ElementData;
 import org.apache.jena.sparql.syntax.ElementFilter;
@@ -27,17 +30,25 @@ import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.apache.jena.sparql.syntax.ElementVisitorBase;
 import org.apache.jena.sparql.syntax.ElementWalker;
 
-/** The distinct triple patterns and the VALUES terms of all groups of a query, subqueries and EXISTS included. */
-final class QueryPatterns extends ElementVisitorBase {
+/**
+ * The distinct triple patterns, VALUES terms and graph names of all groups of a query, subqueries and EXISTS included.
+ * It does not change after construction.
+ */
+public final class QueryPatterns extends ElementVisitorBase {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
     private final Map<Node, Set<Var>> variablesByValue = new LinkedHashMap<>();
-    private final Map<Node, Set<TriplePath>> patternsByGraphName = new HashMap<>();
+    private final Map<Node, Set<TriplePath>> patternsByGraphName = new LinkedHashMap<>();
+    private final Set<Node> assignedVariables = new HashSet<>();
+    private final Set<Node> linkedTerms = new HashSet<>();
+
+    /** The patterns of each GRAPH clause around the element being visited. */
+    private final Deque<Set<TriplePath>> openGraphs = new ArrayDeque<>();
 
     QueryPatterns(Query query) {
         visitQuery(query);
     }
 
-    List<TriplePath> getPatterns() {
+    public List<TriplePath> getPatterns() {
         return List.copyOf(patterns);
     }
 
@@ -51,8 +62,22 @@ final class QueryPatterns extends ElementVisitorBase {
         return patternsByGraphName.containsKey(term);
     }
 
+    public Stream<Node> streamGraphNames() {
+        return patternsByGraphName.keySet().stream();
+    }
+
+    /** Returns whether {@code term} follows AS. */
+    public boolean isAssigned(Node term) {
+        return assignedVariables.contains(term);
+    }
+
+    /** Returns whether {@code term} is a variable in subject or object position or of VALUES. */
+    public boolean isLinked(Node term) {
+        return term.isVariable() && linkedTerms.contains(term);
+    }
+
     /** Returns the patterns in the groups that follow GRAPH and {@code term}. */
-    Set<TriplePath> getGraphPatterns(Node term) {
+    public Set<TriplePath> getGraphPatterns(Node term) {
         return patternsByGraphName.getOrDefault(term, Set.of());
     }
 
@@ -73,24 +98,17 @@ final class QueryPatterns extends ElementVisitorBase {
 
     @Override
     public void visit(ElementPathBlock block) {
-        block.patternElts().forEachRemaining(patterns::add);
+        block.patternElts().forEachRemaining(this::addPattern);
     }
 
     @Override
     public void visit(ElementTriplesBlock block) {
-        block.patternElts().forEachRemaining(triple -> patterns.add(new TriplePath(triple)));
+        block.patternElts().forEachRemaining(triple -> addPattern(new TriplePath(triple)));
     }
 
     @Override
     public void visit(ElementNamedGraph graph) {
-        Set<TriplePath> graphPatterns =
-                patternsByGraphName.computeIfAbsent(graph.getGraphNameNode(), unused -> new HashSet<>());
-        ElementWalker.walk(graph.getElement(), new ElementVisitorBase() {
-            @Override
-            public void visit(ElementPathBlock block) {
-                block.patternElts().forEachRemaining(graphPatterns::add);
-            }
-        });
+        openGraphs.pop();
     }
 
     @Override
@@ -100,7 +118,7 @@ final class QueryPatterns extends ElementVisitorBase {
 
     @Override
     public void visit(ElementBind bind) {
-        visitExpression(bind.getExpr());
+        visitAssignment(bind.getVar(), bind.getExpr());
     }
 
     @Override
@@ -115,10 +133,10 @@ final class QueryPatterns extends ElementVisitorBase {
 
     private void visitQuery(Query query) {
         if (query.getQueryPattern() != null) {
-            ElementWalker.walk(query.getQueryPattern(), this);
+            visitElement(query.getQueryPattern());
         }
-        query.getProject().forEachExpr((variable, expression) -> visitExpression(expression));
-        query.getGroupBy().forEachExpr((variable, expression) -> visitExpression(expression));
+        query.getProject().forEachExpr(this::visitAssignment);
+        query.getGroupBy().forEachExpr(this::visitAssignment);
         query.getHavingExprs().forEach(this::visitExpression);
         if (query.hasOrderBy()) {
             query.getOrderBy().forEach(condition -> visitExpression(condition.getExpression()));
@@ -128,9 +146,33 @@ final class QueryPatterns extends ElementVisitorBase {
         }
     }
 
+    /** The walker visits a GRAPH clause after its group, so a second visitor opens it. */
+    private void visitElement(Element element) {
+        ElementVisitorBase graphOpener = new ElementVisitorBase() {
+            @Override
+            public void visit(ElementNamedGraph graph) {
+                openGraphs.push(
+                        patternsByGraphName.computeIfAbsent(graph.getGraphNameNode(), unused -> new HashSet<>()));
+            }
+        };
+        ElementWalker.walk(element, this, graphOpener, null);
+    }
+
+    private void addPattern(TriplePath pattern) {
+        patterns.add(pattern);
+        linkedTerms.add(pattern.getSubject());
+        linkedTerms.add(pattern.getObject());
+        openGraphs.forEach(graphPatterns -> graphPatterns.add(pattern));
+    }
+
+    private void visitAssignment(Var variable, Expr expression) {
+        assignedVariables.add(variable);
+        visitExpression(expression);
+    }
+
     private void visitExpression(Expr expression) {
         if (expression instanceof ExprFunctionOp exists) {
-            ElementWalker.walk(exists.getElement(), this);
+            visitElement(exists.getElement());
         } else if (expression instanceof ExprFunction function) {
             function.getArgs().forEach(this::visitExpression);
         } else if (expression instanceof ExprAggregator aggregate) {
@@ -143,6 +185,7 @@ final class QueryPatterns extends ElementVisitorBase {
 
     private void addValues(List<Binding> rows) {
         for (Binding row : rows) {
+            row.vars().forEachRemaining(linkedTerms::add);
             row.forEach((variable, value) -> variablesByValue
                     .computeIfAbsent(value, unused -> new LinkedHashSet<>())
                     .add(variable));

@@ -63,13 +63,7 @@ public final class RuleCompiler {
                 ? new AutomatonBuilder().buildAutomaton(false, List.of())
                 : compilePath(parsePath("required", request.required(), query), seeds, query.getPrefixMapping());
         return new CompiledRule(
-                seeds,
-                reachability,
-                links,
-                demand,
-                new DocumentScope(reachability.within()),
-                required,
-                patterns.getPatterns());
+                seeds, reachability, links, demand, new DocumentScope(reachability.within()), required, patterns);
     }
 
     private static List<String> selectSeeds(@Nullable List<String> requested, Query query, QueryPatterns patterns) {
@@ -77,7 +71,8 @@ public final class RuleCompiler {
         if (seeds.isEmpty()) {
             throw new LtqException(
                     ErrorCode.INVALID_QUERY,
-                    "the query has no seed: set seeds, or put an http(s) IRI in subject or object position");
+                    "the query has no seed: set seeds, or put an http(s) IRI in subject or object position"
+                            + " or in VALUES; an IRI in GRAPH, FROM, BIND or FILTER is no seed");
         }
         requireAtMost("seeds", seeds.size(), MAX_SEEDS, "IRIs");
         for (String seed : seeds) {

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,22 @@ public final class DocumentTable {
     /** Returns whether the document of {@code seed}, after redirects, was read. */
     public boolean isSeedRead(String seed) {
         return addSeed(seed).followRedirects().isRead();
+    }
+
+    /** Returns the outcome of {@code url}, or null if it is not reachable or not settled. */
+    public @Nullable DocumentOutcome findOutcome(String url) {
+        Document document = findDocument(dictionary.internIri(url));
+        return document == null ? null : document.getOutcome();
+    }
+
+    /** Returns the first URL that redirects to a document that was read. */
+    public Optional<String> findRedirectedUrl() {
+        return IntStream.range(0, getSize())
+                .mapToObj(this::getDocument)
+                .filter(document -> document.getRedirectTarget() != null
+                        && document.followRedirects().isRead())
+                .findFirst()
+                .map(document -> dictionary.decodeNode(document.getUrlTerm()).getURI());
     }
 
     /**
