@@ -9,11 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
-import org.apache.jena.atlas.web.ContentType;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.graph.Triple;
@@ -63,21 +62,28 @@ final class BodyParser {
                 graph.add(quad.asTriple());
             }
         };
-        ContentType type = ContentType.create(contentType.toLowerCase(Locale.ROOT));
-        String mediaType = type.getContentTypeStr();
+        List<String> typeParts = List.of(
+                contentType.toLowerCase(Locale.ROOT).replaceAll("[\\s\"']", "").split("[;,]", -1));
+        String mediaType = typeParts.get(0);
+        String charset = typeParts.stream()
+                .filter(part -> part.matches("charset=.+"))
+                .map(part -> part.substring("charset=".length()))
+                .findFirst()
+                .orElse("utf-8");
         switch (mediaType.endsWith("+json") ? "application/json" : mediaType) {
             // Some servers label TriG as Turtle, of which it is a superset.
             case "text/turtle",
                     "application/turtle",
                     "application/x-turtle",
                     "application/trig",
-                    "application/x-trig" -> parseTrig(url, decodeText(type, body), sink);
+                    "application/x-trig" -> parseTrig(url, decodeText(charset, body), sink);
             case "text/n3", "text/rdf+n3", "application/n3" ->
-                runParser(RDFParser.fromString(decodeText(type, body), Lang.TURTLE), url, sink);
-            case "application/n-triples" -> runParser(RDFParser.fromString(decodeText(type, body), Lang.NT), url, sink);
+                runParser(RDFParser.fromString(decodeText(charset, body), Lang.TURTLE), url, sink);
+            case "application/n-triples" ->
+                runParser(RDFParser.fromString(decodeText(charset, body), Lang.NT), url, sink);
             case "application/n-quads", "application/nquads", "text/x-nquads" ->
-                runParser(RDFParser.fromString(decodeText(type, body), Lang.NQ), url, sink);
-            case "application/json" -> parseJsonLd(url, mediaType, contextUrl, decodeText(type, body), sink);
+                runParser(RDFParser.fromString(decodeText(charset, body), Lang.NQ), url, sink);
+            case "application/json" -> parseJsonLd(url, mediaType, contextUrl, decodeText(charset, body), sink);
             case "application/rdf+xml", "application/xml", "text/xml" ->
                 runParser(RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.RDFXML), url, sink);
             default -> throw new RiotException("contentType " + contentType + " is not an RDF format");
@@ -139,8 +145,7 @@ final class BodyParser {
         parser.base(url).checking(false).errorHandler(ERRORS).parse(sink);
     }
 
-    private static String decodeText(ContentType type, byte[] body) {
-        String charset = Objects.requireNonNullElse(type.getCharset(), "utf-8").replace("\"", "");
+    private static String decodeText(String charset, byte[] body) {
         try {
             String text = Charset.forName(charset)
                     .newDecoder()

@@ -28,6 +28,7 @@ class BodyParserTest {
     @CsvSource(delimiter = '|', textBlock = """
             text/turtle | \uFEFF<> <http://pod.test/x/../p> "é" .
             Text/Turtle; charset="UTF-8" | <g> { <> <p> "é" }
+            text/turtle; charset=utf-8; qs=0.9 | <> <p> "é" .
             text/n3 | <> <p> "é" .
             application/activity+json | {"id":"http://pod.test/a","p":"é"}
             application/json | {"@id":"http://pod.test/a","http://pod.test/p":"é"}

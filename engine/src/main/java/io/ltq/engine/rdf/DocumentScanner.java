@@ -9,14 +9,18 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.List;
-import java.util.Locale;
-import org.apache.jena.atlas.web.ContentType;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the parser for each body's content type, with one {@link TermSink}. Confined to one thread. */
 final class DocumentScanner {
     /** Two bytes as a character, two in a string and up to three in UTF-8. */
     private static final long TRANSCODING_BYTES_PER_BYTE = 7;
+
+    /** Jena's {@code ContentType} finds a charset only if it is the sole parameter. */
+    private static final Pattern CHARSET_PARAMETER =
+            Pattern.compile(";\\s*charset=[\"']?([^\\s;,\"']+)", Pattern.CASE_INSENSITIVE);
 
     private final TripleCollector collector;
     private final TurtleParser turtleParser;
@@ -109,12 +113,10 @@ final class DocumentScanner {
     }
 
     private static Charset parseCharset(String contentType) {
+        Matcher parameter = CHARSET_PARAMETER.matcher(contentType);
         try {
-            String name = ContentType.create(
-                            contentType.toLowerCase(Locale.ROOT).replace("\"", ""))
-                    .getCharset();
-            return name == null ? UTF_8 : Charset.forName(name);
-        } catch (RuntimeException e) {
+            return parameter.find() ? Charset.forName(parameter.group(1)) : UTF_8;
+        } catch (IllegalArgumentException e) {
             throw ParseAbortedException.ofSyntaxError("unsupported charset in the Content-Type " + contentType);
         }
     }

@@ -1,5 +1,7 @@
 package io.ltq.engine.rdf;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import javax.xml.parsers.ParserConfigurationException;
@@ -22,6 +24,7 @@ final class XmlInspector extends DefaultHandler {
     private final TripleCollector collector;
     private final boolean requiresRdfRoot;
     private boolean isRdf;
+    private boolean hasRoot;
     private int depth;
     private int maxDepth;
     /** The depth of the element whose content is an XML literal, or 0. */
@@ -51,12 +54,14 @@ final class XmlInspector extends DefaultHandler {
             // Jena reports the same error, after the part that has been measured.
         }
         collector.reserveMemory(BYTES_PER_CHARACTER * (maxLiteralLength + maxDepth * maxStartTagLength));
-        return isRdf;
+        // An error before the root, such as a blank line before the XML declaration, must fail the document.
+        return isRdf || (!hasRoot && new String(body, ISO_8859_1).contains("<rdf:RDF"));
     }
 
     @Override
     public void startElement(String namespace, String localName, String qualifiedName, Attributes attributes)
             throws SAXException {
+        hasRoot = true;
         if (depth == 0 && requiresRdfRoot) {
             isRdf = namespace.equals(RDF.uri) && localName.equals("RDF");
             if (!isRdf) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,13 +144,27 @@ class DocumentParserTest {
                 .assertIsomorphicTo(ParsedGraph.parseWithJena(xml, Lang.RDFXML), xml);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text/turtle;charset=iso-8859-1                      | ISO-8859-1
+            text/turtle; qs=0.9; charset=iso-8859-1             | ISO-8859-1
+            text/turtle; charset=utf-8; profile="urn:a urn:b"   | UTF-8
+            text/turtle; charset=utf-8; charset=UTF-8           | UTF-8
+            text/turtle;charset=UTF-8;                          | UTF-8
+            text/turtle; charset=                               | UTF-8
+            """)
+    void decodesDeclaredCharset(String contentType, Charset charset) {
+        ParsedGraph.parseBytes(contentType, writeSample(RdfSyntax.TURTLE).getBytes(charset))
+                .assertIsomorphicTo(EXPECTED, contentType);
+    }
+
     @Test
-    void decodesDeclaredCharset() {
-        byte[] body = writeSample(RdfSyntax.TURTLE).getBytes(StandardCharsets.ISO_8859_1);
-        ParsedGraph.parseSource(
-                        new SourceDocument(ParsedGraph.BASE, "text/turtle;charset=iso-8859-1", body),
-                        ParsedGraph.NO_CONTEXTS)
-                .assertIsomorphicTo(EXPECTED, "Latin-1");
+    void rejectsRdfXmlWithErrorBeforeItsRoot() {
+        assertThat(ParsedGraph.parseText("text/xml", "\n<?xml version='1.0'?>" + RDF_XML)
+                        .result())
+                .isInstanceOfSatisfying(
+                        ParseResult.Malformed.class,
+                        error -> assertThat(error.detail()).startsWith("line 2, column "));
     }
 
     @Test
