@@ -60,6 +60,24 @@ class RepresentationTest extends LoopbackFixture {
                         document -> assertThat(document.contentType()).isEqualTo(expectedType));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "text/turtle, text/turtle|text/turtle",
+                "text/plain; charset=\"latin1\",text/html, text/turtle; charset=utf-8|text/turtle; charset=utf-8",
+                "application/ld+json; profile=\"a, text/html\"|application/ld+json; profile=\"a, text/html\"",
+                "text/turtle; version=1,2|text/turtle; version=1,2"
+            })
+    void usesLastOfJoinedContentTypes(String fieldValue, String expectedType) {
+        TestServer server = startServer(Protocol.HTTP_1, call -> call.sendTurtle("content-type", fieldValue));
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc"))
+                .isInstanceOfSatisfying(
+                        FetchResult.Fetched.class,
+                        document -> assertThat(document.contentType()).isEqualTo(expectedType));
+    }
+
     @Test
     void followsAlternateOnlyForContextThatIsNotJson() {
         String links = "<feed>; rel=alternate; type=\"application/atom+xml\", "

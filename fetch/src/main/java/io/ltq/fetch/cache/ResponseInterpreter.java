@@ -23,6 +23,7 @@ import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class ResponseInterpreter {
     private static final int MAX_MEMO_SIZE = 512;
     /** Content types are kept in manifests and logs, which a pod must not be able to inflate. */
     private static final int MAX_CONTENT_TYPE_LENGTH = 256;
+    /** A proxy may join repeated Content-Type fields, of which the last counts. A quoted comma separates nothing. */
+    private static final Pattern EARLIER_CONTENT_TYPES =
+            Pattern.compile("^(?:(?:[^\",]|\"[^\"]*+\")*+,\\s*+(?=\\w++/))*+");
 
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(
@@ -212,9 +216,11 @@ public final class ResponseInterpreter {
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
     private String getContentType(ResponseHead head) {
         CharSequence value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
-        return AsciiString.contentEquals(value, lastRdfContentType)
-                ? lastRdfContentType
-                : value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH))
-                        .toString();
+        if (AsciiString.contentEquals(value, lastRdfContentType)) {
+            return lastRdfContentType;
+        }
+        String types = value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH))
+                .toString();
+        return types.contains(",") ? EARLIER_CONTENT_TYPES.matcher(types).replaceFirst("") : types;
     }
 }
