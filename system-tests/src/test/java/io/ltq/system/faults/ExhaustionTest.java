@@ -3,9 +3,12 @@ package io.ltq.system.faults;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.ErrorCode;
+import io.ltq.api.PodCredential;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
@@ -26,8 +29,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -51,7 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One client or pod asks for many times a node's heap of 768 MiB, or its descriptors, while others load homepages. */
+/** One client or pod asks for many times a node's heap of 768 MiB, its descriptors or its CPU, while others load homepages. */
 @Tag("slow")
 class ExhaustionTest {
     /** More than a node keeps open, so it has closed every older one. */
@@ -128,6 +133,10 @@ class ExhaustionTest {
     @Test
     void survivesHundredsOfThousandsOfIdleConnections() throws Exception {
         verifyHomepagesDuring(() -> openConnections(220_000, ""));
+
+        Conditions.waitUntil(
+                "the node holds fewer than " + MAX_SOCKET_COUNT + " connections",
+                () -> sockets.stream().anyMatch(ExhaustionTest::isClosedByNode));
     }
 
     @Test
@@ -185,8 +194,39 @@ class ExhaustionTest {
         });
     }
 
+    /** The user asks for 2,000 signatures a second, for 20 s. Only that user may get busy or a partial answer. */
+    @Test
+    void servesOthersBesideUserWithRsa4096Key() throws Exception {
+        PodCredential credential = new PodCredential.Dpop(
+                "token", new RSAKeyGenerator(4096).generate().toJSONObject());
+        AtomicInteger proofCount = new AtomicInteger();
+        List<String> seeds = publishDocuments(2_000, exchange -> {
+            try (exchange) {
+                boolean hasProof = exchange.getRequestHeaders().containsKey("DPoP");
+                proofCount.addAndGet(hasProof ? 1 : 0);
+                exchange.sendResponseHeaders(hasProof ? 403 : 401, -1);
+            }
+        });
+        QueryRequest request = QueryRequest.newBuilder("SELECT * { ?s ?p ?o }")
+                .setSeeds(seeds)
+                .setPodCredential(credential)
+                .build();
+        LtqClient client = deployment.createClient(VIEWER);
+
+        verifyHomepagesDuring(() -> Threads.runConcurrently(20, index -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(index));
+            return Deployment.recordQuery(client, VIEWER, request, event -> {});
+        }));
+
+        assertThat(proofCount).hasValueGreaterThanOrEqualTo(seeds.size());
+    }
+
+    /** Asserts that every homepage is accepted, complete and verified, and that every node stays up. */
     private static void verifyHomepagesDuring(Runnable input) throws Exception {
-        FaultRun.verifyScenario(deployment, run -> input.run());
+        List<QueryRecord> homepages = FaultRun.recordScenario(deployment, run -> input.run());
+        assertThat(FaultRun.verifyRecords(deployment, homepages).size())
+                .as("the accepted homepages")
+                .isEqualTo(homepages.size());
         assertThat(deployment.cluster().getNodes()).allMatch(ClusterProcess::isAlive);
     }
 
@@ -218,6 +258,15 @@ class ExhaustionTest {
             throw new UncheckedIOException(e);
         }
         return socket;
+    }
+
+    private static boolean isClosedByNode(Socket socket) {
+        try {
+            socket.setSoTimeout(1);
+            return socket.getInputStream().read() < 0;
+        } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
+        }
     }
 
     private static String formatGet(String target) {
