@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslClosedEngineException;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
@@ -22,13 +23,13 @@ final class NetworkErrors {
         if (error instanceof UnknownHostException) {
             return "The host name does not resolve";
         }
+        if (error instanceof ClosedChannelException || error instanceof SslClosedEngineException) {
+            return Connection.CLOSED_BY_SERVER;
+        }
         if (error instanceof SSLException) {
             return error.getCause() instanceof CertificateException rejection
                     ? "The server's certificate is not accepted: " + rejection.getMessage()
                     : "TLS failed: " + String.valueOf(error.getMessage()).split(": ", 2)[0];
-        }
-        if (error instanceof ClosedChannelException) {
-            return Connection.CLOSED_BY_SERVER;
         }
         Matcher socketError = SOCKET_ERROR.matcher(String.valueOf(error.getMessage()));
         return socketError.find()
