@@ -13,6 +13,7 @@ import io.ltq.fetch.TestServer.Protocol;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2Error;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,28 @@ class BystanderTest extends LoopbackFixture {
         });
 
         assertThat(fetchDocument(server.getOrigin() + "/a/doc")).isInstanceOf(Fetched.class);
+    }
+
+    /** After 100 rejected streams, node:http2 ends the session and resets the accepted ones with INTERNAL_ERROR. */
+    @Test
+    void repeatsRequestsThatAnOverloadedConnectionResets() {
+        List<Call> firstCalls = new ArrayList<>();
+        TestServer server = startServer(Protocol.HTTP_2, call -> {
+            if (firstCalls.size() == 3) {
+                call.sendTurtle();
+                return;
+            }
+            firstCalls.add(call);
+            if (firstCalls.size() == 3) {
+                call.context().writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
+                for (Call accepted : firstCalls.subList(0, 2)) {
+                    accepted.context().writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.INTERNAL_ERROR));
+                }
+            }
+        });
+
+        assertThat(fetchDocuments(createUrls(3, index -> server.getOrigin() + "/pod/" + index), null))
+                .hasOnlyElementsOfType(Fetched.class);
     }
 
     @Test

@@ -13,7 +13,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Error;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
@@ -238,8 +237,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         Transfer transfer = streams.removeTransfer(streamId);
         if (transfer != null) {
             evidence.recordAnswer(transfer, client.clock.getNanos());
-            // node:http2 never regains the memory of cancelled responses, and then rejects each stream this way.
-            draining |= errorCode == Http2Error.ENHANCE_YOUR_CALM.code();
             failures.failByReset(transfer, errorCode);
             reportState();
         }
@@ -374,7 +371,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     }
 
     private boolean isExhausted() {
-        return draining || streams.getNextStreamId() > MAX_STREAM_ID;
+        return draining || failures.isOverloaded() || streams.getNextStreamId() > MAX_STREAM_ID;
     }
 
     private boolean hasCapacity() {

@@ -3,6 +3,8 @@ package io.ltq.fetch.http;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.http2.Http2Error;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * request is held responsible only where it was the first and only one on its connection. Confined to the connection's event loop.
  */
 final class Http2Failures {
+    private static final Set<Http2Error> DECODING_ERRORS =
+            EnumSet.of(Http2Error.PROTOCOL_ERROR, Http2Error.FRAME_SIZE_ERROR, Http2Error.COMPRESSION_ERROR);
+
     private final ServerLimits limits;
     private final boolean exclusive;
     private boolean receivedGoAway;
+    private boolean overloaded;
     /** The failure of the open streams if the server has announced an error, which precedes its close. */
     private @Nullable Failure announcedFailure;
 
@@ -54,14 +60,21 @@ final class Http2Failures {
         }
     }
 
+    /** node:http2 never regains the memory of cancelled responses. It rejects each further stream, and finally resets all. */
+    boolean isOverloaded() {
+        return overloaded;
+    }
+
     void failByReset(Transfer transfer, long errorCode) {
         Http2Error error = getError(errorCode);
         Failure failure = new Failure(Failure.Kind.UNREACHABLE, "The server reset the stream with " + error);
-        switch (error) {
-            case REFUSED_STREAM -> transfer.failUnprocessed(failure.detail());
-            case ENHANCE_YOUR_CALM, PROTOCOL_ERROR, FRAME_SIZE_ERROR, COMPRESSION_ERROR ->
-                failSuspect(transfer, failure);
-            default -> transfer.failTransfer(failure);
+        overloaded |= error == Http2Error.ENHANCE_YOUR_CALM;
+        if (error == Http2Error.REFUSED_STREAM) {
+            transfer.failUnprocessed(failure.detail());
+        } else if (overloaded || DECODING_ERRORS.contains(error)) {
+            failSuspect(transfer, failure);
+        } else {
+            transfer.failTransfer(failure);
         }
     }
 
