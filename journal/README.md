@@ -107,6 +107,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Simulating the whole cluster](cluster-simulation.md)
 - [Fewer duration constants](duration-constants.md)
 - [Independent check](independent-check.md)
+- [The known faults of f72c94a](known-faults.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 - [A soak test that fits in CI](soak-test.md)
 - [What other programs found](interoperability.md)
