@@ -182,6 +182,8 @@ export interface NodeLoad {
   /** From 1 on, the node refuses new queries. */
   pressure: number;
   hottestPods: PodLoad[];
+  /** The ids of the nodes from which this one still has to import keys and proofs. */
+  awaitedKeySources?: string[];
 }
 
 export interface NodeStatus {

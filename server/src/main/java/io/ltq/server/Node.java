@@ -81,6 +81,9 @@ final class Node implements AutoCloseable {
     /** Peers ask for the load before the rest of the node exists. */
     private volatile Supplier<byte[]> loadSource = LoadReport::encodeNotReady;
 
+    /** The key registry is created after {@link #readiness}, with the API. */
+    private volatile BooleanSupplier keysImported = () -> false;
+
     private volatile boolean isServing;
 
     private interface ApiOpening {
@@ -139,7 +142,7 @@ final class Node implements AutoCloseable {
         CuratorFramework curator = resources.addResource(coordinators.createCurator());
         awaitConnection(curator);
         logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
-        readiness = new Readiness(membership, logStore::isReady);
+        readiness = new Readiness(membership, logStore::isReady, () -> keysImported.getAsBoolean());
         LoadSources loadSources = new LoadSources(
                 listLoops(queryLoops),
                 Map.of("network_loops", listLoops(networkLoops), "parsers", List.of(parsers)),
@@ -242,6 +245,7 @@ final class Node implements AutoCloseable {
                 membership,
                 forwarder,
                 TimeSource.SYSTEM));
+        keysImported = keys::hasCaughtUp;
         Executor workers = resources.addPool(ThreadPools.createCpuPool("ltq-auth"));
         ProofRegistry proofs = new ProofRegistry(keys);
         Authenticator authenticator = new Authenticator(
@@ -255,7 +259,8 @@ final class Node implements AutoCloseable {
         Consumer<Router> routes = queryService
                 .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(
-                        new OperatorEndpoints(authenticator, membership, logStore, forwarder, this::getLoad)::addRoutes)
+                        new OperatorEndpoints(authenticator, membership, logStore, forwarder, () -> getLoad(keys))
+                                ::addRoutes)
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
                 .andThen(new StaticResources()::addRoutes);
         server.listenToNodes(routes);
@@ -281,14 +286,15 @@ final class Node implements AutoCloseable {
         return admission.selectEventLoop();
     }
 
-    private NodeLoad getLoad() {
+    private NodeLoad getLoad(KeyRegistry keys) {
         LoadReport report = admission.getLoadReport();
         return new NodeLoad(
                 isServing && readiness.isReady(),
                 engine.getStatistics().getRunningQueryCount(),
                 report.utilization(),
                 report.foreground().pressure(),
-                podFetcher.getHottestPods(OperatorEndpoints.HOTTEST_POD_COUNT));
+                podFetcher.getHottestPods(OperatorEndpoints.HOTTEST_POD_COUNT),
+                keys.listAwaitedSourceIds());
     }
 
     /** A failure only leaves the node cold. */

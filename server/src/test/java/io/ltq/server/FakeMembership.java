@@ -4,12 +4,14 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.fetch.FetchPolicy;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A member list that the test changes. */
 public final class FakeMembership implements Membership {
     public volatile boolean leaseHeld = true;
     private final Member self;
     private final List<Member> members;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     public FakeMembership(Member self, List<Member> members) {
         this.self = self;
@@ -53,5 +55,11 @@ public final class FakeMembership implements Membership {
     public void reportUnreachable(Member member) {}
 
     @Override
-    public void addListener(Runnable listener) {}
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void notifyListeners() {
+        listeners.forEach(Runnable::run);
+    }
 }

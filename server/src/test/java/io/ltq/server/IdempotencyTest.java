@@ -149,6 +149,12 @@ class IdempotencyTest {
         client.runQuery(selectValues("1"), HEADER, key + "new").assertProblem(ErrorCode.BUSY, "fill its memory");
         nodes.forEach(node -> assertThat(getLocation(runQuery(node.client()))).isEqualTo(location));
 
+        List<Member> members = List.copyOf(cluster.members);
+        IntStream.of(1, 2).forEach(index -> cluster.members.set(index, createUnreachableMember(members.get(index))));
+        client.runQuery(selectValues("1"), HEADER, key + "undecided")
+                .assertProblem(ErrorCode.UNAVAILABLE, "too few of the nodes");
+        IntStream.of(1, 2).forEach(index -> cluster.members.set(index, members.get(index)));
+
         cluster.membersWithoutMemory.clear();
         await().until(() ->
                 client.runQuery(selectValues("2"), HEADER, key + "new").status() == 201);

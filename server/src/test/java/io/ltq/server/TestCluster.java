@@ -80,7 +80,7 @@ final class TestCluster implements AutoCloseable {
         int port = TestPorts.reserveRange();
         Member self = new Member("node-" + port, 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port);
         Membership membership = new FakeMembership(self, nodeMembers);
-        Readiness readiness = new Readiness(membership, () -> true);
+        Readiness readiness = new Readiness(membership, () -> true, () -> true);
         ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(loop::shutdownNow);
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, pods, TimeSource.SYSTEM, () -> loop, loop);

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class Readiness {
     private final Membership membership;
     private final BooleanSupplier logWritable;
+    private final BooleanSupplier keysImported;
     private volatile boolean draining;
 
-    public Readiness(Membership membership, BooleanSupplier logWritable) {
+    public Readiness(Membership membership, BooleanSupplier logWritable, BooleanSupplier keysImported) {
         this.membership = membership;
         this.logWritable = logWritable;
+        this.keysImported = keysImported;
     }
 
     public void startDraining() {
@@ -53,6 +55,9 @@ public final class Readiness {
         }
         if (membership.hasSlowNetwork()) {
             return "has a much slower network than the other nodes";
+        }
+        if (!keysImported.getAsBoolean()) {
+            return "is importing idempotency keys and DPoP proofs from the other nodes";
         }
         return logWritable.getAsBoolean() ? null : "cannot reach enough nodes to replicate a query log";
     }

@@ -1,6 +1,7 @@
 package io.ltq.server.idempotency;
 
 import io.ltq.cluster.Member;
+import io.ltq.server.idempotency.RegistrarCalls.PageReply;
 import io.ltq.server.idempotency.RegistrarCalls.PageRequest;
 import java.util.HashSet;
 import java.util.Set;
@@ -32,28 +33,31 @@ final class BindingImporter {
     void startImports() {
         for (Coverage.Import pending : registrar.advanceCatchUp()) {
             if (activeSources.add(pending.source())) {
-                importPages(pending, 0).whenCompleteAsync((unused, failure) -> endImport(pending, failure), thread);
+                importPages(pending, 0)
+                        .whenCompleteAsync((lastReply, failure) -> endImport(pending, lastReply, failure), thread);
             }
         }
     }
 
-    private CompletableFuture<Void> importPages(Coverage.Import pending, long position) {
+    /** Returns the reply with the last page. */
+    private CompletableFuture<PageReply> importPages(Coverage.Import pending, long position) {
         return peers.apply(pending.source())
                 .readPage(new PageRequest(nodeId, pending.members(), pending.importedIds(), position))
                 .thenComposeAsync(
-                        page -> {
+                        reply -> {
+                            BindingTable.Page page = reply.page();
                             page.bindings().forEach(registrar::storeBinding);
                             return page.isLast()
-                                    ? CompletableFuture.completedFuture(null)
+                                    ? CompletableFuture.completedFuture(reply)
                                     : importPages(pending, page.endPosition());
                         },
                         thread);
     }
 
-    private void endImport(Coverage.Import ended, @Nullable Throwable failure) {
+    private void endImport(Coverage.Import ended, @Nullable PageReply lastReply, @Nullable Throwable failure) {
         activeSources.remove(ended.source());
-        if (failure == null) {
-            registrar.recordImport(ended);
+        if (lastReply != null) {
+            registrar.recordImport(ended, lastReply.missedSourceAgesMillis());
             registrar.advanceCatchUp();
         } else {
             LOG.debug("Cannot import idempotency keys from {}", ended.source().nodeId(), failure);

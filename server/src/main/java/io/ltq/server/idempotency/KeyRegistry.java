@@ -101,7 +101,7 @@ public final class KeyRegistry implements AutoCloseable {
     /** Returns the id to which {@code key} is bound, unless it is among {@code staleIds}, and binds nothing. */
     public CompletableFuture<Optional<String>> findQueryId(IdempotencyKey key, Set<String> staleIds) {
         KeyBinding lookup = new KeyBinding(key.digest(), NO_QUERY_ID, Long.MAX_VALUE, 0);
-        return holdBallot(new Request(lookup, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()))
+        return repeatBallot(new Request(lookup, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()))
                 .thenApply(id -> id.equals(NO_QUERY_ID) ? Optional.empty() : Optional.of(id));
     }
 
@@ -111,6 +111,19 @@ public final class KeyRegistry implements AutoCloseable {
         KeyBinding proposed = new KeyBinding(key, useId, time.getEpochMillis(), lifetime.toMillis());
         return repeatBallot(new Request(proposed, Set.of(), age, true, time.getNanos()))
                 .thenApply(useId::equals);
+    }
+
+    /**
+     * Returns whether this node has, since it last joined, imported from every other member or timed out. Other nodes'
+     * joins and departures do not reset it.
+     */
+    public boolean hasCaughtUp() {
+        return registrar.hasCaughtUp();
+    }
+
+    /** Returns the ids of the members whose bindings this node is waiting for, and which may have the only copies. */
+    public List<String> listAwaitedSourceIds() {
+        return registrar.listAwaitedSourceIds();
     }
 
     @Override

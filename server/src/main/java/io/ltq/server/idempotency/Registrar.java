@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -84,21 +85,24 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<BindingTable.Page> readPage(PageRequest request) {
+    public CompletableFuture<PageReply> readPage(PageRequest request) {
         Set<String> memberIds;
+        Map<String, Long> missedSources;
         synchronized (this) {
             if (!Set.copyOf(updateMembers()).equals(Set.copyOf(request.members()))) {
                 return createRefusal("has other members");
             }
             memberIds = coverage.getMemberIds();
+            missedSources = coverage.reportMissedSources();
         }
         return CompletableFuture.supplyAsync(
-                () -> table.readPage(
-                        request.position(),
-                        PAGE_SIZE,
-                        key -> Rendezvous.isRegistrar(request.nodeId(), key, memberIds)
-                                && !Rendezvous.isRegistrar(request.nodeId(), key, request.importedIds())),
-                pageReader);
+                        () -> table.readPage(
+                                request.position(),
+                                PAGE_SIZE,
+                                key -> Rendezvous.isRegistrar(request.nodeId(), key, memberIds)
+                                        && !Rendezvous.isRegistrar(request.nodeId(), key, request.importedIds())),
+                        pageReader)
+                .thenApply(page -> new PageReply(page, missedSources));
     }
 
     /** Adopts and returns the current members. */
@@ -117,8 +121,18 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         return coverage.listPendingImports();
     }
 
-    synchronized void recordImport(Coverage.Import completed) {
-        coverage.recordImport(completed);
+    synchronized void recordImport(Coverage.Import completed, Map<String, Long> missedSourceAgesMillis) {
+        coverage.recordImport(completed, missedSourceAgesMillis);
+    }
+
+    /** Takes no lock, because every new query asks. */
+    boolean hasCaughtUp() {
+        return coverage.hasCaughtUp();
+    }
+
+    synchronized List<String> listAwaitedSourceIds() {
+        updateMembers();
+        return coverage.listAwaitedSourceIds();
     }
 
     /** Synchronized, so that the journal has the bindings of a key in the order of the table. */

@@ -2,6 +2,7 @@ package io.ltq.server.idempotency;
 
 import io.ltq.cluster.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +22,9 @@ interface RegistrarCalls {
     /** Asks for the keys that {@code nodeId} has among {@code members}, except those that it has among {@code importedIds}. */
     record PageRequest(String nodeId, List<Member> members, Set<String> importedIds, long position) {}
 
+    /** {@code missedSourceAgesMillis} is the sender's {@link MissedImports#createReport}. */
+    record PageReply(BindingTable.Page page, Map<String, Long> missedSourceAgesMillis) {}
+
     /** Returns the binding for which the registrar votes. The future fails if it abstains. */
     CompletableFuture<KeyBinding> requestVote(Proposal proposal);
 
@@ -28,5 +32,5 @@ interface RegistrarCalls {
     CompletableFuture<KeyBinding> addBinding(KeyBinding binding);
 
     /** The future fails unless the registrar has the request's members. */
-    CompletableFuture<BindingTable.Page> readPage(PageRequest request);
+    CompletableFuture<PageReply> readPage(PageRequest request);
 }

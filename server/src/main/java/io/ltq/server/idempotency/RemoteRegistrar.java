@@ -35,8 +35,8 @@ record RemoteRegistrar(Forwarder forwarder, Member member) implements RegistrarC
     }
 
     @Override
-    public CompletableFuture<BindingTable.Page> readPage(PageRequest request) {
-        return sendCall(PAGE_PATH, request, BindingTable.Page.class);
+    public CompletableFuture<PageReply> readPage(PageRequest request) {
+        return sendCall(PAGE_PATH, request, PageReply.class);
     }
 
     private <R> CompletableFuture<R> sendCall(String path, Object request, Class<R> replyType) {

@@ -14,7 +14,8 @@ public record ClusterStatus(
     /**
      * One member.
      *
-     * @param safeToStop whether all query logs stay readable and writable without this node
+     * @param safeToStop whether all query logs stay readable and writable without this node, and no member
+     *     still has to import keys from it
      * @param load null if the node did not answer
      */
     public record NodeStatus(

@@ -1,6 +1,7 @@
 package io.ltq.server.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.annotations.VisibleForTesting;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
@@ -108,14 +109,18 @@ public final class OperatorEndpoints {
                         && load.getValue().ready());
     }
 
-    private static ClusterStatus createClusterStatus(
+    @VisibleForTesting
+    static ClusterStatus createClusterStatus(
             List<Member> members,
             List<ClusterStatus.DownNode> formerMembers,
             Map<Member, NodeLoad> loads,
             ReplicationReport replication) {
         List<ClusterStatus.NodeStatus> nodes = members.stream()
                 .map(member -> new ClusterStatus.NodeStatus(
-                        member.nodeId(), member.url(), replication.isSafeToStop(member.nodeId()), loads.get(member)))
+                        member.nodeId(),
+                        member.url(),
+                        replication.isSafeToStop(member.nodeId()) && !isAwaitedKeySource(member, loads),
+                        loads.get(member)))
                 .toList();
         List<PodLoad> hottestPods = nodes.stream()
                 .flatMap(node -> node.load() == null ? Stream.empty() : node.load().hottestPods().stream())
@@ -124,6 +129,10 @@ public final class OperatorEndpoints {
                 .toList();
         return new ClusterStatus(
                 nodes, formerMembers, hottestPods, replication.ledgerCount(), replication.underReplicatedLedgerCount());
+    }
+
+    private static boolean isAwaitedKeySource(Member member, Map<Member, NodeLoad> loads) {
+        return loads.values().stream().anyMatch(load -> load.awaitedKeySources().contains(member.nodeId()));
     }
 
     private Future<?> updatePolicy(ApiCall call) {

@@ -13,7 +13,6 @@ import io.ltq.server.idempotency.IdempotencyKey;
 import io.ltq.server.idempotency.KeyRegistry;
 import io.vertx.core.Future;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,7 +93,7 @@ final class KeyedSubmitter {
                     });
         }
 
-        /** A repetition is a resume, and so never gets {@code busy}. */
+        /** A repetition is a resume, and so never gets {@code busy}. A key that may be one gets {@code unavailable}. */
         private Future<Void> handleRefusal(Throwable failure) {
             if (Failures.unwrapFailure(failure) instanceof KeyBoundException bound) {
                 return replayQuery(bound.queryId);
@@ -103,7 +102,6 @@ final class KeyedSubmitter {
                 return Future.failedFuture(failure);
             }
             return call.adaptFuture(keys.findQueryId(key, staleIds))
-                    .otherwise(Optional.empty())
                     .compose(queryId -> queryId.map(this::replayQuery).orElseGet(() -> Future.failedFuture(failure)));
         }
 

@@ -43,6 +43,7 @@ class BindingStorageTest {
             assertThat(registrar
                             .readPage(new PageRequest(SELF.nodeId(), List.of(SELF), Set.of(), 0))
                             .join()
+                            .page()
                             .bindings())
                     .extracting(KeyBinding::queryId)
                     .containsExactly("a", "d");

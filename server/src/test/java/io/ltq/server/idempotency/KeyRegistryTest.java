@@ -3,6 +3,8 @@ package io.ltq.server.idempotency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.ltq.cluster.Member;
 import io.ltq.server.FakeMembership;
 import io.ltq.server.OffsetClock;
@@ -23,12 +25,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Registries that call each other in memory. The nodes a, b and c are the registrars of {@link #KEY} among all. */
 class KeyRegistryTest {
     private static final Duration LIFETIME = Duration.ofMinutes(4);
     private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
     private static final UUID KEY = findKeys(Set.of("a", "b", "c")).findFirst().orElseThrow();
+    private static final UUID PROOF_KEY =
+            findKeys(Set.of("a", "b", "c")).skip(3).findFirst().orElseThrow();
     private static final CompletableFuture<Void> OPEN = CompletableFuture.completedFuture(null);
 
     private record TestNode(KeyRegistry registry, FakeMembership membership, List<Member> members) {}
@@ -40,6 +46,7 @@ class KeyRegistryTest {
     private final Map<String, CompletableFuture<Void>> voteGates = new ConcurrentHashMap<>();
 
     private final Map<String, CompletableFuture<Void>> pageGates = new ConcurrentHashMap<>();
+    private final Set<String> blockedImporterIds = ConcurrentHashMap.newKeySet();
     private long incarnation;
 
     @TempDir
@@ -64,6 +71,112 @@ class KeyRegistryTest {
         assertThat(repeated).isNotDone();
         voteGates.get("c").complete(null);
         assertThat(repeated.join()).isEqualTo("first");
+    }
+
+    @ParameterizedTest(name = "hasEmptyDisks={0}")
+    @ValueSource(booleans = {false, true})
+    void restartedRegistrarsAbstainIfTheirSourcesLeaveBeforeTheImport(boolean hasEmptyDisks) throws IOException {
+        bindWithoutNodes("a", "b");
+        for (String nodeId : hasEmptyDisks ? List.of("a", "b") : List.<String>of()) {
+            MoreFiles.deleteRecursively(directory.resolve(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        refusePages("c", "d");
+        startNodes("a", "b");
+
+        stopNodes("c", "d");
+
+        assertUnavailable(bindKey("a", "second"));
+        assertUnavailable(spendProof("b", PROOF_KEY, Duration.ofMinutes(1)));
+        assertThat(spendProof("b", createKey(-1), Duration.ZERO).join()).isTrue();
+        pageGates.clear();
+        startCluster("c", "d");
+        assertThat(bindKey("a", "third", "second").join()).isEqualTo("first");
+        assertThat(spendProof("b", createKey(-2), Duration.ofMinutes(1)).join()).isTrue();
+    }
+
+    @Test
+    void boundsWaitForSourcesThatLeftBeforeTheRestart() throws IOException {
+        bindWithoutNodes("a", "b");
+        stopNodes("c", "d");
+        startCluster("a", "b");
+        assertUnavailable(bindKey("a", "early"));
+
+        clock.advanceTime(KeyRegistry.ASSUMED_KEY_AGE);
+        startCluster("e");
+
+        assertThat(bindKey("a", "late", "early").join()).isEqualTo("late");
+    }
+
+    @Test
+    void newNodesDoNotOutvoteRegistrarThatMissedItsSources() throws IOException {
+        startCluster("c", "d");
+        bindKey("c", "first").join();
+        refusePages("c", "d");
+        startNodes("a");
+        stopNodes("c", "d");
+
+        startCluster("b", "e");
+
+        assertUnavailable(bindKey("b", "second"));
+    }
+
+    @Test
+    void caughtUpNodesDoNotOutvoteRegistrarThatMissedItsSources() throws IOException {
+        startCluster("b", "c");
+        bindKey("c", "first").join();
+        blockedImporterIds.add("a");
+        startNodes("a", "d", "e");
+        awaitStoredMembers("d", "e");
+
+        stopNodes("b", "c");
+        blockedImporterIds.clear();
+
+        assertUnavailable(bindKey("d", "second"));
+    }
+
+    @Test
+    void acceptsNewKeysIfOneSourceLeavesBeforeTheImportAndAnotherHasThem() throws IOException {
+        startCluster("b", "c");
+        refusePages("b");
+        startNodes("a");
+
+        stopNodes("b");
+
+        awaitStoredMembers("a", "c");
+        assertThat(bindKey("a", "first").join()).isEqualTo("first");
+    }
+
+    @Test
+    void restartedRegistrarsHaveEveryBindingOnceTheyHaveCaughtUp() throws IOException {
+        bindWithoutNodes("a", "b");
+        refusePages("c");
+        startNodes("a", "b");
+        KeyRegistry registry = nodes.get("a").registry();
+        await().until(() -> registry.listAwaitedSourceIds().equals(List.of("c")));
+        assertThat(registry.hasCaughtUp()).isFalse();
+
+        pageGates.clear();
+        await().until(() -> registry.hasCaughtUp() && nodes.get("b").registry().hasCaughtUp());
+        stopNodes("c", "d");
+
+        assertThat(bindKey("a", "second").join()).isEqualTo("first");
+        assertThat(spendProof("b", PROOF_KEY, Duration.ZERO).join()).isFalse();
+    }
+
+    @Test
+    void staysCaughtUpUntilItIsRemovedItself() throws IOException {
+        startCluster("a", "b", "c");
+        TestNode node = nodes.get("a");
+        refusePages("b", "d");
+
+        stopNodes("c");
+        startNodes("d");
+
+        assertThat(node.registry().listAwaitedSourceIds()).containsExactlyInAnyOrder("b", "d");
+        assertThat(node.registry().hasCaughtUp()).isTrue();
+        node.members().remove(node.membership().getSelf());
+        node.membership().notifyListeners();
+        assertThat(node.registry().hasCaughtUp()).isFalse();
     }
 
     @Test
@@ -133,6 +246,7 @@ class KeyRegistryTest {
                 .getRegistrar()
                 .readPage(request)
                 .join()
+                .page()
                 .bindings()
                 .isEmpty());
         stopNodes("a", "b");
@@ -197,19 +311,42 @@ class KeyRegistryTest {
         pageGates.put("c", new CompletableFuture<>());
         startNodes("a", "b", "c");
         assertUnavailable(spendProof("a", createKey(1), Duration.ZERO));
+        assertThat(nodes.get("a").registry().hasCaughtUp()).isFalse();
 
         clock.advanceTime(Duration.ofSeconds(30));
 
         assertThat(spendProof("a", createKey(2), Duration.ZERO).join()).isTrue();
+        await().until(nodes.get("a").registry()::hasCaughtUp);
+        assertThat(nodes.get("a").registry().listAwaitedSourceIds()).isEmpty();
     }
 
     /** Starts {@code nodeIds}, and waits until every node has stored the resulting members. */
     private void startCluster(String... nodeIds) throws IOException {
         startNodes(nodeIds);
-        await().until(() -> nodes.keySet().stream()
+        awaitStoredMembers(nodes.keySet().toArray(String[]::new));
+    }
+
+    /** Starts the nodes a to d, stops {@code nodeIds}, and then uses {@link #KEY} and {@link #PROOF_KEY}. */
+    private void bindWithoutNodes(String... nodeIds) throws IOException {
+        startCluster("a", "b", "c", "d");
+        stopNodes(nodeIds);
+        awaitStoredMembers(nodes.keySet().toArray(String[]::new));
+        assertThat(bindKey("c", "first").join()).isEqualTo("first");
+        assertThat(spendProof("c", PROOF_KEY, Duration.ZERO).join()).isTrue();
+    }
+
+    private void refusePages(String... nodeIds) {
+        for (String nodeId : nodeIds) {
+            pageGates.put(nodeId, CompletableFuture.failedFuture(new IOException("connection reset")));
+        }
+    }
+
+    private void awaitStoredMembers(String... nodeIds) {
+        await().until(() -> Stream.of(nodeIds)
                 .allMatch(nodeId -> new MemberListFile(directory.resolve(nodeId))
-                        .readIdLists()
-                        .contains(nodes.keySet())));
+                                .readIdLists()
+                                .indexOf(nodes.keySet())
+                        == 0));
     }
 
     private void startNodes(String... nodeIds) throws IOException {
@@ -232,6 +369,7 @@ class KeyRegistryTest {
                         .addAll(members.stream()
                                 .filter(member -> !node.members().contains(member))
                                 .toList()));
+        nodes.values().forEach(node -> node.membership().notifyListeners());
     }
 
     private void stopNodes(String... nodeIds) throws IOException {
@@ -302,8 +440,10 @@ class KeyRegistryTest {
         }
 
         @Override
-        public CompletableFuture<BindingTable.Page> readPage(PageRequest request) {
-            return sendCall(pageGates, registrar -> registrar.readPage(request));
+        public CompletableFuture<PageReply> readPage(PageRequest request) {
+            return blockedImporterIds.contains(request.nodeId())
+                    ? CompletableFuture.failedFuture(new IOException("connection reset"))
+                    : sendCall(pageGates, registrar -> registrar.readPage(request));
         }
 
         private <T> CompletableFuture<T> sendCall(

@@ -101,7 +101,7 @@ final class SimulatedNode {
                 workers,
                 process);
         QueryEngine engine = new QueryEngine(ENGINE_CONFIG, fetcher, process, () -> queryLoop, workers);
-        readiness = new Readiness(membership, () -> true);
+        readiness = new Readiness(membership, () -> true, () -> true);
         LoadSources loadSources = new LoadSources(
                 List.of(queryLoop),
                 Map.of("network_loops", ImmutableList.copyOf(networkLoops)),
