@@ -264,6 +264,7 @@ final class Node implements AutoCloseable {
                 .andThen(new HealthEndpoints(readiness, registry)::addRoutes)
                 .andThen(new StaticResources()::addRoutes);
         server.listenToNodes(routes);
+        keys.startImports();
         return () -> {
             authenticator.preloadKeys();
             server.listenToClients(routes);

@@ -128,6 +128,7 @@ final class TestCluster implements AutoCloseable {
                     authClock);
             Consumer<Router> routes = service.createRoutes(server.getVertx(), authenticator, forwarder, keys);
             server.listenToNodes(routes);
+            keys.startImports();
             server.listenToClients(routes);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

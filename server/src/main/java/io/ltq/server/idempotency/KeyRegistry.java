@@ -76,8 +76,13 @@ public final class KeyRegistry implements AutoCloseable {
         this.membership = membership;
         this.peers = peers;
         this.time = time;
-        BindingImporter importer = new BindingImporter(membership.getSelf().nodeId(), registrar, peers, importThread);
         membership.addListener(registrar::updateMembers);
+        registrar.updateMembers();
+    }
+
+    /** Must be called once the routes are served, or this node would miss the proposals between its import and then. */
+    public void startImports() {
+        BindingImporter importer = new BindingImporter(membership.getSelf().nodeId(), registrar, peers, importThread);
         importThread.scheduleWithFixedDelay(importer::startImports, 0, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 

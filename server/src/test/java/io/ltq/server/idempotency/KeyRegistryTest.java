@@ -180,6 +180,22 @@ class KeyRegistryTest {
     }
 
     @Test
+    void importIncludesProposalsThatWereLostBeforeItsStart() throws IOException {
+        startCluster("b", "c", "d");
+        voteGates.put("a", new CompletableFuture<>());
+        addMembers("a");
+        awaitStoredMembers("b", "c", "d");
+        assertThat(bindKey("b", "first").join()).isEqualTo("first");
+
+        voteGates.remove("a");
+        nodes.get("a").registry().startImports();
+        await().until(nodes.get("a").registry()::hasCaughtUp);
+        stopNodes("b", "c");
+
+        assertThat(bindKey("d", "second").join()).isEqualTo("first");
+    }
+
+    @Test
     void importsMoreBindingsThanOnePageHolds() throws IOException {
         startCluster("a");
         List<UUID> keys = IntStream.range(0, 2 * Registrar.PAGE_SIZE + 1)
@@ -350,6 +366,11 @@ class KeyRegistryTest {
     }
 
     private void startNodes(String... nodeIds) throws IOException {
+        addMembers(nodeIds);
+        Stream.of(nodeIds).forEach(nodeId -> nodes.get(nodeId).registry().startImports());
+    }
+
+    private void addMembers(String... nodeIds) throws IOException {
         for (String nodeId : nodeIds) {
             List<Member> members = new CopyOnWriteArrayList<>();
             FakeMembership membership =
