@@ -83,6 +83,40 @@ that a starting node had missed proposals after its import, for good. The emptie
 The next run had no wrong answer among 817, 619 and 359. That is weak evidence: at half the rate and without a warm-up, the old design passed too. `IdempotencyTest` and `DpopSignInTest` have the
 deterministic cases. While nodes started on those saturated cores, 543 calls still got 503 from the registrars.
 
+## Ready without keys
+
+In [the check at 96c32bf](independent-check.md#at-96c32bf), two of four nodes restarted, and the other two were killed as soon as those were ready. Keys then ran twice, for four reasons.
+
+1. Readiness ignored the import. It now needs the first catch-up since the node last joined. A source that a member still awaits is not safe to stop.
+2. The departure of its sources ended a catch-up. The stored list of four showed only two absent registrars, although those two had been the whole cluster.
+3. A cold node imported seconds before its forward port opened, and missed the proposals between. Only the run with real processes showed this. The import now starts after the port is bound.
+4. An overloaded node answered `busy` if its lookup of the key was undecided. It now repeats the ballot, and then answers `unavailable`.
+
+| Option for the second; only the last was built | Assessment |
+| --- | --- |
+| A registrar that lost a source abstains on every key | Two of three nodes refuse all keys for 30 s although one has them, and in a larger cluster it is outvoted |
+| The same, and all others abstain with it | One crash during one join stops all keys of 60 nodes |
+| Trust any source that has caught up | That source has only its own share |
+| **A registrar that missed a source counts as absent, and says so in its pages** | The rule of three absent registrars then selects the keys |
+
+Absence must be transitive: in the first version, a joining node reported before it had learned its source's gap, and two others outvoted it.
+The price is a restart of all nodes, which looks the same: every key waits until the last former member is back, or for 30 s.
+
+A throwaway check ran four nodes without a warm-up on six cores of a busy machine, with 40 calls a second. Each run replaced one pair by the other ten times. It killed the old pair
+six times at the new one's readiness and twice up to 8 s later, once before its start, and once paused it during the start. The totals count responses other than 503.
+
+| Version | Repeated keys that got another query | Other bodies accepted | Reused proofs accepted | New keys that got 503 |
+| --- | --- | --- | --- | --- |
+| Before | 66 of 1,489 | 25 of 733 | 17 of 972 | 32% |
+| Without the third fix | 5 of 1,243, with two keys | 0 of 625 | 0 of 967 | 48% |
+| All fixes | 0 of 1,356 | 0 of 673 | 0 of 947 | 48% |
+| All fixes, twelve kills at readiness | 0 of 1,729 | 0 of 885 | 0 of 1,338 | 39% |
+
+The import delayed readiness by up to 6 s on those saturated cores.
+
+**Resumes.** Three seconds after all four nodes were ready again, each of the 7,506 recorded queries was resumed. All ended at the first attempt, before the fixes too.
+A log that two nodes wrote alone is unreadable while both are down, and restarted nodes recover an unclosed ledger only once all its holders run. That probably explains the client that waited 90 s in the check.
+
 ## Limits
 
 [The guarantees](../docs/guarantees.md#keys-and-proofs) state them. The journal is not synced, because a sync would delay the appends behind it, which a crash then loses.

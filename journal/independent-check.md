@@ -178,7 +178,7 @@ Rows, offsets, labels, reached URLs, freshness, isolation, sharing and `required
 
 **A ready node can lack keys.** All 15 wrong responses concern keys accepted while two nodes were down. The two nodes that had the records were then killed at most 1 s after the others
 answered `/readyz` with 200. The guarantee excludes keys whose every holder is down, but readiness does not show that a node has caught up. The `busy` responses suggest that those
-keys were taken for new ones. Four such transitions with the default warm-up did not reproduce it. Not fixed.
+keys were taken for new ones. Four such transitions with the default warm-up did not reproduce it. It was [fixed later](idempotency-keys.md#ready-without-keys).
 
 In the same run, the cluster accepted only 4,469 of 17,503 queries, and one client gave up after 90 s of resumes, the last of which got 503 or no response. Whether that query could be resumed later is unknown.
 In the first two runs, 239 entries of the nearly saturated pods were skipped with `deadline`, and labelled so.
