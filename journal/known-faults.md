@@ -36,7 +36,7 @@ All tests are in `ExhaustionTest`, with a heap of 768 MiB. Now no node exits, an
 | 20 MB of compressed JSON-LD | `refusesCompressedJsonLdOfTwoHundredMegabytes` | Not reproduced: read in 5.5 s, and no exit in the next 45 s | `too_large` |
 | 1,500 incomplete bodies | `survivesFifteenThousandIncompleteBodies` | The node exits | Connections closed |
 | 22,000 idle connections | `survivesHundredsOfThousandsOfIdleConnections` | "Too many open files" | 1,665 stay open |
-| 40 bodies of 20 MB that then trickle | `requestsNoneOfFourHundredEndlessBodiesRepeatedly` | 1,799 requests, 15 GB | 400 requests, 3 GB; ends after 70 s |
+| 40 bodies of 20 MB that then trickle | `requestsNoneOfFourHundredEndlessBodiesRepeatedly` | 1,799 requests, 15 GB | 400 requests, 3 GB; [ends after 15 s](#a-query-that-blocks-itself) |
 
 The last query blocks its own transfers, and so gets [the whole extension of 60 s](document-budget.md#waits-for-the-http-clients-buffers).
 
@@ -80,6 +80,18 @@ only once that connection has sent `ENHANCE_YOUR_CALM`. All 24 queries were then
 ## A timeout beside trickling bodies
 In the first run, 1 of 178 homepages had a `timeout`. Ten more runs had none, but homepages of up to 3.2 s. The mock served them on the thread
 that also wrote the 3 GB. With those bodies in another process, all 230 homepages of three runs were complete within 0.3 s, so the mock was the likely cause.
+
+## A query that blocks itself
+The query over the 400 trickling bodies ran for 70 s with a `timeoutMs` of 10 s. Its own bodies held the buffers, and the wait of its other bodies
+counted as [the engine's delay](document-budget.md#waits-for-the-http-clients-buffers), up to the limit of 60 s.
+
+| Option; only the last was built | Assessment |
+| --- | --- |
+| No extension while the user's own share is full | A CPU overload fills it too, and the user's other queries are bystanders |
+| No extension while the buffers' throughput is low | It was 43 MB/s, since each body brings 20 MB before it trickles |
+| **No further extension at an owner once a large body of that query has timed out there** | Needs no threshold, and that answer is partial anyway |
+
+In `ExhaustionTest`, the query now ends after 14.8 s (one run). The wait before the first timeout still extends it.
 
 ## Gaps in the tests
 - `ExhaustionTest` ignored homepages that got `busy`, and now requires all of them. With signatures moved back to the calling threads,

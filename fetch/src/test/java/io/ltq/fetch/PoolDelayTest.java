@@ -102,12 +102,7 @@ class PoolDelayTest extends LoopbackFixture {
     @ParameterizedTest
     @EnumSource
     void extendsDeadlineOnlyOfQueryWhoseBodyWaitsForBuffer(Protocol protocol) {
-        setLimits(MAX_DOCUMENT_BYTES, 8);
-        TestServer server = startServer(protocol, call -> {
-            call.context().write(Call.createHead(200, MAX_DOCUMENT_BYTES / 2));
-            call.context()
-                    .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[INITIAL_WINDOW_BYTES])));
-        });
+        TestServer server = startServerOfStalledBodies(protocol);
         long startNanos = System.nanoTime();
         createUrls(3, index -> server.getOrigin() + "/" + index + "/doc")
                 .forEach(url -> startQuery(List.of(url), null));
@@ -119,6 +114,31 @@ class PoolDelayTest extends LoopbackFixture {
         assertThat(delayNanos.subList(0, 2))
                 .as("delays of the queries that wait for their pods")
                 .allMatch(nanos -> nanos < delayNanos.get(2) / 2);
+    }
+
+    /** Two bodies at a time hold the buffers until their timeout, so the last ones wait for three timeouts. */
+    @ParameterizedTest
+    @EnumSource
+    void stopsExtendingDeadlineOnceOwnLargeBodyHasTimedOut(Protocol protocol) {
+        fetchTimeoutMs = 500;
+        TestServer server = startServerOfStalledBodies(protocol);
+        List<CompletableFuture<FetchResult>> results =
+                startQuery(createUrls(8, index -> server.getOrigin() + "/" + index + "/doc"), null);
+        await().atMost(30, SECONDS)
+                .until(() -> results.stream().filter(CompletableFuture::isDone).count() > 2);
+        long delayNanos = sessions.get(0).getFaultDelayNanos();
+
+        assertThat(results).map(CompletableFuture::join).hasOnlyElementsOfType(FetchResult.Missed.class);
+        assertThat(sessions.get(0).getFaultDelayNanos()).isEqualTo(delayNanos);
+    }
+
+    private TestServer startServerOfStalledBodies(Protocol protocol) {
+        setLimits(MAX_DOCUMENT_BYTES, 8);
+        return startServer(protocol, call -> {
+            call.context().write(Call.createHead(200, MAX_DOCUMENT_BYTES / 2));
+            call.context()
+                    .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[INITIAL_WINDOW_BYTES])));
+        });
     }
 
     /** Returns the sessions' delays in ascending order. */

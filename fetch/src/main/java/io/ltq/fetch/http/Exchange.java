@@ -39,6 +39,11 @@ public interface Exchange {
             return false;
         }
 
+        /** Returns whether the body has filled its initial window, and so competes for the client's buffers. */
+        default boolean hasLargeBody() {
+            return false;
+        }
+
         void cancelExchange();
     }
 

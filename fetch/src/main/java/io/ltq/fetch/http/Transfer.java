@@ -99,7 +99,8 @@ final class Transfer extends SentRequest {
         return buffer != null && buffer.isBlocked();
     }
 
-    boolean hasLargeBody() {
+    @Override
+    public boolean hasLargeBody() {
         return receivedBytes >= BodyBuffer.INITIAL_WINDOW_BYTES;
     }
 

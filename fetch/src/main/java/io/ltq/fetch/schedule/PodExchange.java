@@ -124,7 +124,7 @@ final class PodExchange implements Exchange {
 
     @Override
     public void onPoolDelay(long delayNanos) {
-        handlers.stragglers().recordPoolDelay(request, Math.min(delayNanos, getWaitNanos()));
+        handlers.stragglers().recordPoolDelay(this, Math.min(delayNanos, getWaitNanos()));
     }
 
     @Override

@@ -20,6 +20,8 @@ public final class Requester {
     volatile @Nullable Credential credential;
     final FetchListener listener;
     final @Nullable IntConsumer returnListener;
+    /** Whether a large body has timed out. The session's own pods then hold the buffers that it waits for. */
+    volatile boolean hasStalledBody;
 
     private volatile boolean closed;
     private volatile long deadlineNanos;

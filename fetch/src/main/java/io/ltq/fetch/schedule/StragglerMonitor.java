@@ -103,9 +103,16 @@ final class StragglerMonitor {
                 });
     }
 
-    /** Keeps the last {@code delayNanos}, which {@code request} waited for a connection or a body buffer, off its queries' deadlines. */
-    void recordPoolDelay(PodRequest request, long delayNanos) {
-        request.forEachWaiter(waiter -> waiter.requester.recordPoolDelay(delayNanos, clock.getMonotonicNanos()));
+    /**
+     * Keeps the last {@code delayNanos} off the deadlines of the queries of {@code exchange}. It waited for a connection or,
+     * once answered, for a body buffer.
+     */
+    void recordPoolDelay(PodExchange exchange, long delayNanos) {
+        exchange.request.forEachWaiter(waiter -> {
+            if (!(exchange.answered && waiter.requester.hasStalledBody)) {
+                waiter.requester.recordPoolDelay(delayNanos, clock.getMonotonicNanos());
+            }
+        });
     }
 
     void recordResponse(PodExchange exchange) {
@@ -141,7 +148,7 @@ final class StragglerMonitor {
         long ageNanos = clock.getNanos() - exchange.startNanos;
         if (request.hasWaiters() && handle.hasTimedOut(request.getMinTimeoutNanos())) {
             if (handle.mayHaveLostResponse()) {
-                recordPoolDelay(request, ageNanos);
+                recordPoolDelay(exchange, ageNanos);
                 cancelExchange(exchange, handle, outcomes::resubmitWaiter);
                 return;
             }
@@ -173,7 +180,12 @@ final class StragglerMonitor {
         }
         request.removeWaiters(
                 waiter -> waiter.getTimeoutNanos() == expiredNanos || handle.hasTimedOut(waiter.getTimeoutNanos()),
-                waiter -> completeWithTimeout(waiter, exchange.answered ? "No complete body" : "No response"));
+                waiter -> {
+                    if (handle.hasLargeBody()) {
+                        waiter.requester.hasStalledBody = true;
+                    }
+                    completeWithTimeout(waiter, exchange.answered ? "No complete body" : "No response");
+                });
     }
 
     private void completeWithTimeout(Waiter waiter, String missingPart) {
