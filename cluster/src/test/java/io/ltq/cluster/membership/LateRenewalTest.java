@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,9 +69,16 @@ class LateRenewalTest {
         assertThat(getLayoutVersion(cluster)).isEqualTo(layoutVersion);
     }
 
-    @Test
-    void repeatedShortDelaysRemoveNoMember() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 3, MembershipConfig.DEFAULT);
+    @RepeatedTest(20)
+    void repeatedShortDelaysRemoveNoMember(RepetitionInfo repetition) {
+        SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 3, MembershipConfig.DEFAULT);
+        // With an outdated view, the node would be silent for two delays, which exceeds the removal timeout.
+        LeaseAuthority authority = cluster.getNode(0).getProtocol().getAuthority();
+        cluster.getSimulation()
+                .runUntil(() -> authority
+                        .getTable()
+                        .getView()
+                        .equals(cluster.getCoordinator().getView()));
         int layoutVersion = getLayoutVersion(cluster);
 
         for (int round = 0; round < 10; round++) {
