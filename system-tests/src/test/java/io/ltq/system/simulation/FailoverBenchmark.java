@@ -42,20 +42,33 @@ final class FailoverBenchmark {
     private static final int PODS_PER_QUERY_RATE = 5000;
     private static final Duration INITIAL_HANDOVER_TIME = Duration.ofSeconds(15);
     private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(10);
+    private static final Duration LOAD_AFTER_FAULT = Duration.ofSeconds(20);
+    private static final Duration OUTAGE_DURATION = Duration.ofSeconds(10);
     private static final Duration ELECTION_DURATION = Duration.ofSeconds(4);
     private static final Duration CLIENT_SILENCE_TIMEOUT = Duration.ofMillis(1500);
 
     private enum Fault {
         NONE,
         KILL,
+        RESTART,
         PAUSE,
+        DRAIN,
         ELECTION
+    }
+
+    private enum QueryGroup {
+        /** Running at the fault, on another node. */
+        OTHER,
+        /** Running on the node that failed. */
+        RESUMED,
+        /** Submitted after the fault. */
+        LATER
     }
 
     private record Settings(int nodeCount, int queryRate, int followLimit, boolean http2) {}
 
-    /** {@code key} identifies a query among all seeds, and {@code resumed} is whether the query ran on the node that failed. */
-    private record Sample(String key, double endSeconds, long readCount, boolean resumed) {}
+    /** {@code key} identifies a query among all seeds. */
+    private record Sample(String key, double endSeconds, long readCount, QueryGroup group) {}
 
     private final Settings settings;
     private final SimulatedCluster cluster;
@@ -109,8 +122,9 @@ final class FailoverBenchmark {
         Map<String, Sample> baseline = Maps.uniqueIndex(samplesByFault.get(0), Sample::key);
         for (int index = 1; index < faults.size(); index++) {
             List<Sample> samples = samplesByFault.get(index);
-            printAddedTimes(faults.get(index) + ", other queries", baseline, samples, sample -> !sample.resumed());
-            printAddedTimes(faults.get(index) + ", resumed queries", baseline, samples, Sample::resumed);
+            for (QueryGroup group : QueryGroup.values()) {
+                printAddedTimes(faults.get(index) + ", " + group, baseline, samples, sample -> sample.group() == group);
+            }
         }
     }
 
@@ -154,27 +168,43 @@ final class FailoverBenchmark {
                 clients.stream().filter(client -> client.record.isRunning()).toList();
         SimulatedNode node = cluster.drawNode();
         List<SimulatedClient> resumed = running.stream()
-                .filter(client -> fault != Fault.ELECTION && client.isReadingFrom(node))
+                .filter(client -> fault != Fault.ELECTION && fault != Fault.DRAIN && client.isReadingFrom(node))
                 .toList();
+        int earlierCount = clients.size();
         switch (fault) {
             case NONE -> {}
-            case KILL -> {
+            case KILL, RESTART -> {
                 node.process.kill();
                 resumed.forEach(SimulatedClient::resetConnection);
+                if (fault == Fault.RESTART) {
+                    Host host = cluster.nodeHosts.stream()
+                            .filter(other -> other.getAddress().equals(node.member.host()))
+                            .findAny()
+                            .orElseThrow();
+                    cluster.simulation.schedule(OUTAGE_DURATION, () -> cluster.restartNode(host));
+                }
             }
-            case PAUSE -> node.process.pauseFor(Duration.ofMinutes(1));
+            case PAUSE -> node.process.pauseFor(OUTAGE_DURATION);
+            case DRAIN -> node.membership.handOverPods();
             case ELECTION ->
                 cluster.network.dropPackets(path -> path.target().equals(cluster.coordinatorHost), ELECTION_DURATION);
         }
-        cluster.simulation.runUntil(() -> running.stream().noneMatch(client -> client.record.isRunning()));
-        return running.stream()
+        cluster.simulation.runFor(LOAD_AFTER_FAULT);
+        List<SimulatedClient> measured = Stream.concat(
+                        running.stream(), clients.stream().skip(earlierCount))
+                .filter(client -> client.record.id != null)
+                .toList();
+        cluster.simulation.runUntil(() -> measured.stream().noneMatch(client -> client.record.isRunning()));
+        return measured.stream()
                 .map(client -> new Sample(
                         client.record.user + "@" + client.record.submittedNanos,
                         (double) client.record.endedNanos / SECONDS.toNanos(1),
                         client.record.manifest.stream()
                                 .filter(entry -> entry.sha256() != null)
                                 .count(),
-                        resumed.contains(client)))
+                        resumed.contains(client)
+                                ? QueryGroup.RESUMED
+                                : running.contains(client) ? QueryGroup.OTHER : QueryGroup.LATER))
                 .toList();
     }
 
