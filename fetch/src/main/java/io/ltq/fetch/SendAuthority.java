@@ -33,12 +33,9 @@ public interface SendAuthority {
     /** Returns how many permits of each pod in {@code shard} this process may use at {@code nowNanos}; 0 to wait. */
     int getPermitCount(int shard, long nowNanos);
 
-    /**
-     * Returns how many requests to one pod may be written but not known to have arrived. Only those can arrive after this
-     * process has lost its authority, so a successor may use the other permits without waiting for the arrival bound.
-     */
-    default int getMaxInTransitCount() {
-        return POD_PERMIT_COUNT;
+    /** Returns {@link #getPermitCount} together with the limit on requests in transit that applies with it. */
+    default PermitGrant getPermitGrant(int shard, long nowNanos) {
+        return PermitGrant.of(getPermitCount(shard, nowNanos), POD_PERMIT_COUNT);
     }
 
     /** Returns false if {@link #countFormerRequests} is 0 for every shard and the last {@link #MAX_SERVER_PAUSE_NANOS}. */

@@ -2,6 +2,7 @@ package io.ltq.cluster.membership;
 
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,21 +33,26 @@ final class LeaseAuthority implements SendAuthority {
 
     @Override
     public int getPermitCount(int shard, long nowNanos) {
+        return getPermitGrant(shard, nowNanos).permitCount();
+    }
+
+    @Override
+    public PermitGrant getPermitGrant(int shard, long nowNanos) {
         Lease currentLease = lease;
         if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {
-            return 0;
+            return PermitGrant.NONE;
         }
         // The lease's expiry changes only with a renewal, so the event loops seldom write this field.
         long idleNanos = currentLease.expiryNanos() + ARRIVAL_BOUND_NANOS + MAX_SERVER_PAUSE_NANOS;
         if (idleNanos - idleFromNanos > 0) {
             idleFromNanos = idleNanos;
         }
-        int permitCount =
-                Math.min(currentLease.table().getPermitCount(shard, nowNanos), table.getPermitCount(shard, nowNanos));
+        PermitGrant grant =
+                currentLease.table().getGrant(shard, nowNanos).intersectGrant(table.getGrant(shard, nowNanos));
         Registration self = currentLease.table().getSelf();
         return self != null && currentLease.expiryNanos() - nowNanos <= self.reducedLeaseNanos()
-                ? Math.min(permitCount, self.maxInTransitCount())
-                : permitCount;
+                ? grant.limitPermits(grant.maxInTransitCount())
+                : grant;
     }
 
     @Override

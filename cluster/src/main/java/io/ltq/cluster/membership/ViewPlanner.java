@@ -69,17 +69,17 @@ record ViewPlanner(
         return partitionRemoval != null ? partitionRemoval : planLateMemberRemoval();
     }
 
-    /** Returns the view with finished handovers completed, obsolete history dropped and a new shard table applied. */
+    /** Returns the view with handovers advanced, obsolete history dropped and a new shard table applied. */
     ClusterView planMaintenance(ShardPlanner shardPlanner) {
         if (!isOldestMember()) {
             return table.getView();
         }
         ClusterView view = table.pruneView(nowNanos).withAcknowledgements(detector.getCurrentHeartbeats());
-        if (!table.isSettled(nowNanos)) {
+        if (!table.isHandoverStageComplete(nowNanos)) {
             return view;
         }
-        ClusterView completed = view.withCompletedHandovers();
-        return completed.equals(view) ? shardPlanner.planShards(view) : completed;
+        ClusterView advanced = view.withAdvancedHandovers();
+        return advanced.equals(view) ? shardPlanner.planShards(view) : advanced;
     }
 
     private Proposal planSilentMemberRemoval() {

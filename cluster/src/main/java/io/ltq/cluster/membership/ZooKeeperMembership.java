@@ -8,6 +8,7 @@ import io.ltq.cluster.membership.view.Registration;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -145,7 +146,12 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     /** Permits that a successor holds in advance are not offered, so that queued requests move on to the owner. */
     @Override
     public int getPermitCount(int shard, long nowNanos) {
-        return isOwnedElsewhere(shard) ? 0 : authority.getPermitCount(shard, nowNanos);
+        return getPermitGrant(shard, nowNanos).permitCount();
+    }
+
+    @Override
+    public PermitGrant getPermitGrant(int shard, long nowNanos) {
+        return isOwnedElsewhere(shard) ? PermitGrant.NONE : authority.getPermitGrant(shard, nowNanos);
     }
 
     @Override
@@ -156,11 +162,6 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     @Override
     public int countFormerRequests(int shard, long sinceNanos) {
         return authority.countFormerRequests(shard, sinceNanos);
-    }
-
-    @Override
-    public int getMaxInTransitCount() {
-        return settings.config().getMaxInTransitCount();
     }
 
     @Override

@@ -118,14 +118,36 @@ class MembershipProtocolTest {
     @Test
     void joinAndDrainDoNotInterruptAnyPod() {
         SimulatedNode joining = cluster.startNode(5, POLICY);
-        assertThat(measureTimeBelowHalfRate(ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
+        assertThat(measureTimeBelowPermitCount(5, ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
         assertThat(joining.getJoinFuture()).isCompleted();
 
         MembershipProtocol leaving = cluster.getNode(0).getProtocol();
         CompletableFuture<Void> left = leaving.handOverPods().thenCompose(drained -> leaving.leaveCluster());
-        assertThat(measureTimeBelowHalfRate(ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
+        assertThat(measureTimeBelowPermitCount(5, ofSeconds(10))).isLessThan(MAX_VIEW_DELAY);
         assertThat(left).isCompleted();
         assertThat(cluster.getMinPermitCount()).isEqualTo(10);
+    }
+
+    @Test
+    void handoverKeepsPodsAtHalfRateForUnderFourSeconds() {
+        cluster.startNode(5, POLICY);
+
+        assertThat(measureTimeBelowPermitCount(7, ofSeconds(10))).isLessThan(ofSeconds(4));
+        assertThat(cluster.getMinPermitCount()).isEqualTo(10);
+    }
+
+    @Test
+    void ownerThatFailsAtAnyMomentOfAHandoverDoesNotExceedThePodLimit() {
+        for (int delayMillis = 0; delayMillis < 7000; delayMillis += 50) {
+            SimulatedCluster draining = new SimulatedCluster(delayMillis, 2, MembershipConfig.DEFAULT);
+            draining.getNode(1).getProtocol().handOverPods();
+            draining.getSimulation().runFor(ofMillis(delayMillis));
+            draining.getNode(1).delayPackets(ofMillis(1), ofSeconds(10));
+            draining.getNode(1).disconnectFromCoordinator(ofSeconds(10));
+            draining.getSimulation().runFor(ofSeconds(8));
+
+            assertThat(draining.getMinPermitCount()).isGreaterThanOrEqualTo(9);
+        }
     }
 
     @Test
@@ -254,12 +276,12 @@ class MembershipProtocolTest {
         return failing.getSimulation().runUntil(() -> failing.getMinPermitCount() > 0);
     }
 
-    private Duration measureTimeBelowHalfRate(Duration period) {
+    private Duration measureTimeBelowPermitCount(int permitCount, Duration period) {
         Duration step = ofMillis(5);
         Duration total = Duration.ZERO;
         for (long count = period.dividedBy(step); count > 0; count--) {
             simulation.runFor(step);
-            total = cluster.getMinPermitCount() < 5 ? total.plus(step) : total;
+            total = cluster.getMinPermitCount() < permitCount ? total.plus(step) : total;
         }
         return total;
     }

@@ -34,12 +34,7 @@ final class SimulatedNode implements TimeSource {
         ClusterStore store =
                 cluster.getCoordinator().createClient(this::runTask, () -> packetDelay, () -> disconnectCount == 0);
         protocol = new MembershipProtocol(settings, store, this, view -> {});
-        sender = new SimulatedSender(
-                simulation,
-                protocol.getAuthority(),
-                settings.config().getMaxInTransitCount(),
-                this,
-                cluster::recordArrival);
+        sender = new SimulatedSender(simulation, protocol.getAuthority(), this, cluster::recordArrival);
         joined = protocol.joinCluster(() -> sender.awaitBarrier().thenRunAsync(() -> {}, this::runTask));
         repeatTask(settings.config().getRenewalInterval(), protocol::runTick);
         repeatTask(Duration.ofMillis(25), sender::sendRequests);

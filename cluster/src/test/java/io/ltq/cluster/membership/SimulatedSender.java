@@ -2,6 +2,7 @@ package io.ltq.cluster.membership;
 
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,22 +29,15 @@ final class SimulatedSender {
     private final LeaseAuthority authority;
     private final TimeSource time;
     private final IntConsumer arrivalListener;
-    private final int maxInTransitCount;
     private final PermitUse[] useByPod = new PermitUse[POD_COUNT];
     private List<String> podPatterns = List.of();
     private final List<Runnable> suspendedActions = new ArrayList<>();
     private int suspensionCount;
     private Duration packetDelay = Duration.ZERO;
 
-    SimulatedSender(
-            Simulation simulation,
-            LeaseAuthority authority,
-            int maxInTransitCount,
-            TimeSource time,
-            IntConsumer arrivalListener) {
+    SimulatedSender(Simulation simulation, LeaseAuthority authority, TimeSource time, IntConsumer arrivalListener) {
         this.simulation = simulation;
         this.authority = authority;
-        this.maxInTransitCount = maxInTransitCount;
         this.time = time;
         this.arrivalListener = arrivalListener;
     }
@@ -102,8 +96,8 @@ final class SimulatedSender {
             Arrays.setAll(useByPod, index -> new PermitUse());
         }
         PermitUse use = useByPod[pod];
-        if (use.usedCount >= authority.getPermitCount(getShard(pod, policy), time.getNanos())
-                || use.inTransitCount >= maxInTransitCount) {
+        PermitGrant grant = authority.getPermitGrant(getShard(pod, policy), time.getNanos());
+        if (use.usedCount >= grant.permitCount() || use.inTransitCount >= grant.maxInTransitCount()) {
             return false;
         }
         use.usedCount++;

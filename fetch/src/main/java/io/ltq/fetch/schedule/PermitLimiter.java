@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
 import java.util.Arrays;
 
@@ -12,8 +13,8 @@ import java.util.Arrays;
  *
  * <p>Invariant: two requests that use the same permit arrive more than a second apart, whatever the network delays.
  * So no second holds more arrivals than there are permits. The caller passes the current result of
- * {@link SendAuthority#getPermitCount}, which may change between calls. At most {@code maxInTransitCount} requests can
- * still arrive at any time, on which the pod's next owner relies. Confined to the pod's event loop.
+ * {@link SendAuthority#getPermitGrant}, which may change between calls. After a write, at most its {@code maxInTransitCount}
+ * requests can still arrive, on which the pod's next owner relies. Confined to the pod's event loop.
  */
 final class PermitLimiter {
     /** One second, plus a margin for a pod whose clock is slightly slow or counts whole milliseconds. */
@@ -22,7 +23,6 @@ final class PermitLimiter {
     private static final int TYPICAL_ARRIVAL_COUNT = 6;
 
     private final int requestRate;
-    private final int maxInTransitCount;
 
     /** The latest arrival times of the requests whose permits are not yet free, in ascending order. */
     private long[] arrivalTimes = new long[TYPICAL_ARRIVAL_COUNT];
@@ -35,9 +35,8 @@ final class PermitLimiter {
     private long meanArrivalNanos = RELEASE_DELAY_NANOS / 10;
 
     /** {@code requestRate} scales all permit counts, if it is not {@link SendAuthority#POD_PERMIT_COUNT}. */
-    PermitLimiter(int requestRate, int maxInTransitCount) {
+    PermitLimiter(int requestRate) {
         this.requestRate = requestRate;
-        this.maxInTransitCount = scaleCount(maxInTransitCount);
     }
 
     int getRequestRate() {
@@ -45,8 +44,8 @@ final class PermitLimiter {
     }
 
     /** Returns how many more permits can be reserved. */
-    int getFreeCount(int permitCount, long nowNanos) {
-        return getUsableCount(permitCount, nowNanos) - reservedCount;
+    int getFreeCount(PermitGrant grant, long nowNanos) {
+        return getUsableCount(grant, nowNanos) - reservedCount;
     }
 
     /** Reserves a permit that {@link #getFreeCount} reported. */
@@ -58,9 +57,9 @@ final class PermitLimiter {
         reservedCount--;
     }
 
-    /** Uses a reserved permit, unless {@code permitCount} has fallen so far that the request must not be sent. */
-    boolean tryUseReservation(int permitCount, long nowNanos) {
-        if (getUsableCount(permitCount, nowNanos) <= 0) {
+    /** Uses a reserved permit, unless {@code grant} has fallen so far that the request must not be sent. */
+    boolean tryUseReservation(PermitGrant grant, long nowNanos) {
+        if (getUsableCount(grant, nowNanos) <= 0) {
             return false;
         }
         reservedCount--;
@@ -113,9 +112,11 @@ final class PermitLimiter {
         prefetcher.consumeValue((int) arrivalTimes[0]);
     }
 
-    private int getUsableCount(int permitCount, long nowNanos) {
+    private int getUsableCount(PermitGrant grant, long nowNanos) {
         releasePermits(nowNanos);
-        return Math.min(scaleCount(permitCount) - arrivedCount, maxInTransitCount - countFutureArrivals(nowNanos))
+        return Math.min(
+                        scaleCount(grant.permitCount()) - arrivedCount,
+                        scaleCount(grant.maxInTransitCount()) - countFutureArrivals(nowNanos))
                 - inTransitCount;
     }
 

@@ -4,6 +4,7 @@ import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.PodLocation;
@@ -31,17 +32,17 @@ final class PermitSource {
         this.clock = clock;
     }
 
-    int getPermitCount(PodLocation location) {
+    PermitGrant getGrant(PodLocation location) {
         long nowNanos = clock.getMonotonicNanos();
-        int permitCount = authority.getPermitCount(location.shard(), nowNanos);
-        if (permitCount == 0 || !authority.hasFormerOwners(nowNanos)) {
-            return permitCount;
+        PermitGrant grant = authority.getPermitGrant(location.shard(), nowNanos);
+        if (grant.permitCount() == 0 || !authority.hasFormerOwners(nowNanos)) {
+            return grant;
         }
         ServerReads reads = readsByOrigin.get(location.rules().origin());
         long readUntilNanos = reads == null ? nowNanos - MAX_SERVER_PAUSE_NANOS : reads.getReadUntilNanos(nowNanos);
         int unreadCount = authority.countFormerRequests(location.shard(), readUntilNanos);
         // Without standby permits, no request would otherwise obtain the response that ends the wait.
-        return Math.min(permitCount, Math.max(1, POD_PERMIT_COUNT - unreadCount));
+        return grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
     }
 
     void recordResponse(PodRequest request) {

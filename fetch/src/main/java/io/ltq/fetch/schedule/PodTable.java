@@ -29,7 +29,7 @@ final class PodTable {
         Pod pod = pods.get(key);
         if (pod == null) {
             int requestRate = authority.getRequestRate(location.rules().origin());
-            pod = new Pod(key, location, new PermitLimiter(requestRate, authority.getMaxInTransitCount()));
+            pod = new Pod(key, location, new PermitLimiter(requestRate));
             pods.put(key, pod);
             wheel.schedulePod(pod);
         } else if (!pod.location.equals(location)) {

@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.HeaderField;
@@ -9,9 +10,6 @@ import java.util.List;
 
 /** Assigns a pod's permits to its requests, and queues those that must wait. Confined to the scheduler's event loop. */
 final class RequestDispatcher {
-    /** With fewer permits than this, a queue is held up by a handover rather than by the pod limit. */
-    private static final int MIN_REGULAR_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2 + 1;
-
     private static final long AUTHORITY_POLL_NANOS = RunningClock.MAX_TICK_NANOS / 2;
 
     /** A hedge leaves this many permits for the documents that the slow one links to. */
@@ -57,7 +55,7 @@ final class RequestDispatcher {
         boolean mayGoFirst = isBackground
                 ? pod.queue == null && nowNanos >= pod.nextBackgroundNanos
                 : pod.queue == null || !(pod.queue.faultDelayed || pod.queue.hasForegroundRequests());
-        if (mayGoFirst && !request.paced && pod.limiter.getFreeCount(getPermitCount(pod), nowNanos) > 0) {
+        if (mayGoFirst && !request.paced && pod.limiter.getFreeCount(getGrant(pod), nowNanos) > 0) {
             sendRequest(request);
             return;
         }
@@ -104,22 +102,23 @@ final class RequestDispatcher {
         Pod pod = request.pod;
         return pod.queue == null
                 && pod.pauses == null
-                && pod.limiter.getFreeCount(getPermitCount(pod), clock.getNanos()) > HEDGE_RESERVE_PERMITS
+                && pod.limiter.getFreeCount(getGrant(pod), clock.getNanos()) > HEDGE_RESERVE_PERMITS
                 && sendRequest(request.createHedge());
     }
 
     /** Sends what {@code pod} may receive now, sheds what it cannot serve, and schedules the next call. */
     void serviceQueue(Pod pod, PodQueue queue) {
         long nowNanos = clock.getNanos();
-        int permitCount = getPermitCount(pod);
+        PermitGrant grant = getGrant(pod);
+        int permitCount = grant.permitCount();
         // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
         boolean awaitsResponse = queue.faultDelayed && StragglerMonitor.mayBecomeUnavailable(pod);
         if (queue.faultDelayed && permitCount > 0) {
             shedder.skipIfUnavailable(pod);
         }
         long dueNanos = queue.promoteDueRequests(nowNanos);
-        dueNanos = Math.min(dueNanos, sendQueuedRequests(pod, queue, awaitsResponse ? 0 : permitCount));
-        setFaultDelayed(queue, awaitsResponse || permitCount < MIN_REGULAR_PERMIT_COUNT);
+        dueNanos = Math.min(dueNanos, sendQueuedRequests(pod, queue, awaitsResponse ? PermitGrant.NONE : grant));
+        setFaultDelayed(queue, awaitsResponse || isChangingOwner(grant));
         if (!queue.faultDelayed) {
             shedder.skipIfUnavailable(pod);
         } else if (permitCount == 0 && authority.isOwnedElsewhere(pod.location.shard())) {
@@ -139,9 +138,9 @@ final class RequestDispatcher {
     }
 
     /** Returns the earliest time at which the pod may receive more. */
-    private long sendQueuedRequests(Pod pod, PodQueue queue, int permitCount) {
+    private long sendQueuedRequests(Pod pod, PodQueue queue, PermitGrant grant) {
         long nowNanos = clock.getNanos();
-        while (!queue.isEmpty() && pod.limiter.getFreeCount(permitCount, nowNanos) > 0) {
+        while (!queue.isEmpty() && pod.limiter.getFreeCount(grant, nowNanos) > 0) {
             if (nowNanos < pod.nextBackgroundNanos && !queue.hasForegroundRequests()) {
                 return pod.nextBackgroundNanos;
             }
@@ -149,7 +148,8 @@ final class RequestDispatcher {
                 if (nowNanos < pod.nextPacedNanos) {
                     return pod.nextPacedNanos;
                 }
-                long intervalNanos = pod.limiter.getSendIntervalNanos() * SendAuthority.POD_PERMIT_COUNT / permitCount;
+                long intervalNanos =
+                        pod.limiter.getSendIntervalNanos() * SendAuthority.POD_PERMIT_COUNT / grant.permitCount();
                 pod.nextPacedNanos = nowNanos + queue.releasePacedRequests() * intervalNanos;
             }
             PodRequest request = queue.removeNext(nowNanos);
@@ -191,7 +191,13 @@ final class RequestDispatcher {
         }
     }
 
-    private int getPermitCount(Pod pod) {
-        return handlers.permits().getPermitCount(pod.location);
+    /** Returns whether a queue under {@code grant} is held up by a change of owner rather than by the pod limit. */
+    private static boolean isChangingOwner(PermitGrant grant) {
+        int halfCount = SendAuthority.POD_PERMIT_COUNT / 2;
+        return grant.permitCount() <= halfCount || grant.maxInTransitCount() < halfCount;
+    }
+
+    private PermitGrant getGrant(Pod pod) {
+        return handlers.permits().getGrant(pod.location);
     }
 }

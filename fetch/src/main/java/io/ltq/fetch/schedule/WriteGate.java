@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.http.Exchange;
 
@@ -39,7 +40,7 @@ final class WriteGate {
     }
 
     boolean isAuthorized(PodRequest request) {
-        return permits.getPermitCount(request.location) > 0;
+        return permits.getGrant(request.location).permitCount() > 0;
     }
 
     long getWaitNanos(PodExchange exchange) {
@@ -54,12 +55,12 @@ final class WriteGate {
         }
         long nowNanos = clock.updateTime();
         // The policy is read after the permits, because it changes before permits are granted under it.
-        int permitCount = permits.getPermitCount(request.location);
+        PermitGrant grant = permits.getGrant(request.location);
         boolean permitted = request.locator.equals(host.getLocator())
                 && request.isNeeded()
                 && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope))
                 && !discovery.belongsToOtherPod(request)
-                && pod.limiter.tryUseReservation(permitCount, nowNanos);
+                && pod.limiter.tryUseReservation(grant, nowNanos);
         if (!permitted) {
             withdrawExchange(exchange);
             return Exchange.WriteDecision.WITHDRAW;

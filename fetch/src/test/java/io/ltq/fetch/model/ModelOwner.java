@@ -3,6 +3,7 @@ package io.ltq.fetch.model;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.CacheBudget;
@@ -35,8 +36,8 @@ final class ModelOwner implements SchedulerHost {
         }
 
         @Override
-        public int getMaxInTransitCount() {
-            return 7;
+        public PermitGrant getPermitGrant(int shard, long nowNanos) {
+            return PermitGrant.of(POD_PERMIT_COUNT, 7);
         }
     };
 

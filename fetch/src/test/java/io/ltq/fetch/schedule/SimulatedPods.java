@@ -14,6 +14,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.CacheBudget;
@@ -92,6 +93,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     Function<Arrival, Reply> responder = arrival -> Reply.of(200, 100);
     PodLocator locator = createLocator(List.of(ORIGIN + "/*/"), List.of(ORIGIN));
     int permitCount = 10;
+    int maxInTransitCount;
     int requestRate = SendAuthority.POD_PERMIT_COUNT;
     boolean ownedElsewhere;
 
@@ -112,7 +114,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         this(seed, hedgeDelay, SendAuthority.POD_PERMIT_COUNT);
     }
 
-    SimulatedPods(long seed, Duration hedgeDelay, int maxInTransitCount) {
+    SimulatedPods(long seed, Duration hedgeDelay, int initialMaxInTransitCount) {
+        maxInTransitCount = initialMaxInTransitCount;
         random = new Random(seed);
         SendAuthority authority = new SendAuthority() {
             @Override
@@ -121,8 +124,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             }
 
             @Override
-            public int getMaxInTransitCount() {
-                return maxInTransitCount;
+            public PermitGrant getPermitGrant(int shard, long nowNanos) {
+                return PermitGrant.of(permitCount, maxInTransitCount);
             }
 
             @Override

@@ -27,6 +27,20 @@ class StandbyPermitTest {
     }
 
     @Test
+    void appliesLowerTransitLimitToPodInUseAndCountsTheWaitAsFaultDelay() {
+        pods.requestDocuments("alice", "/pod/first", 1);
+        pods.runFor(10);
+        pods.maxInTransitCount = 3;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 9);
+        pods.runFor(89);
+        assertThat(pods.arrivals).hasSize(3);
+
+        pods.runFor(400);
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(demands.get(0).requester.getFaultDelayNanos(pods.getNanos())).isPositive();
+    }
+
+    @Test
     void countsCancelledRequestsAsInTransitUntilTheirLatestArrival() {
         pods.responder = arrival -> Reply.of(200, SimulatedPods.NEVER);
         pods.requestDocuments("alice", "/pod/", 7);

@@ -138,11 +138,13 @@ public record ClusterView(
         return withState(id, MemberState::getServingState);
     }
 
-    public ClusterView withCompletedHandovers() {
+    /** Takes the handovers to their second stage, or from there to their end. Returns this view if there is none. */
+    public ClusterView withAdvancedHandovers() {
         List<Registration> completed = listRegistrations().stream()
                 .map(member -> member.withState(member.state().getStateAfterHandover()))
                 .toList();
-        return withLayout(layout.withRegistrations(completed).withShards(layout.futureShards(), layout.futureShards()));
+        Layout next = layout.withRegistrations(completed).withShards(layout.futureShards(), layout.futureShards());
+        return withLayout(layout.permitsSplit() || next.equals(layout) ? next : layout.withSplitPermits());
     }
 
     /** Starts a handover to {@code shards}. */

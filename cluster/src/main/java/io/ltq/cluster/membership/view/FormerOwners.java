@@ -1,7 +1,6 @@
 package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
-import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 import static java.util.Objects.requireNonNull;
 
@@ -114,19 +113,20 @@ public final class FormerOwners {
             Allocation allocation = past.allocator().allocateShard(shard);
             if (layout.podPatternsVersion() != podPatternsVersion) {
                 // Any member may have owned this shard's URLs, and its limiter counted them for other pods.
-                layout.registrations().forEach(holder -> addRequests(requests, past, holder, POD_PERMIT_COUNT));
+                layout.registrations()
+                        .forEach(holder -> addRequests(requests, past, holder, holder.maxInTransitCount()));
             } else if (allocation != null && !allocation.owner().member().equals(self)) {
                 Registration owner = allocation.owner();
-                addRequests(requests, past, owner, allocation.getPermitCount(owner.id()));
+                addRequests(requests, past, owner, allocation.grant().maxInTransitCount());
             }
         }
         return new ShardHistory(List.copyOf(requests));
     }
 
-    private static void addRequests(List<Requests> requests, PastLayout past, Registration owner, int permitCount) {
+    private static void addRequests(List<Requests> requests, PastLayout past, Registration owner, int inTransitCount) {
         Long arrivalNanos = past.arrivalNanosById().get(owner.id());
         if (arrivalNanos != null) {
-            requests.add(new Requests(Math.min(permitCount, owner.maxInTransitCount()), arrivalNanos));
+            requests.add(new Requests(inTransitCount, arrivalNanos));
         }
     }
 

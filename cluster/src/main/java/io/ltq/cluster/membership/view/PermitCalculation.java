@@ -4,6 +4,7 @@ import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 
 import io.ltq.cluster.membership.view.ReleaseTimes.Release;
 import io.ltq.cluster.membership.view.ShardAllocator.Allocation;
+import io.ltq.fetch.PermitGrant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class PermitCalculation {
     /** Marks a member whose permits are released, but which may still write one request per pod. */
     private static final int HOLDBACK_ONLY = 0;
 
-    record Result(int permitCount, long validUntilNanos) {}
+    record Result(PermitGrant grant, long validUntilNanos) {}
 
     private final ReleaseTimes releaseTimes;
     private final int selfId;
@@ -45,8 +46,8 @@ final class PermitCalculation {
     Result computePermits(List<ShardAllocator> allocators, int shard) {
         ShardAllocator current = allocators.get(allocators.size() - 1);
         Allocation currentAllocation = current.allocateShard(shard);
-        if (currentAllocation == null || currentAllocation.getPermitCount(selfId) == 0) {
-            return new Result(0, nowNanos + validForNanos);
+        if (currentAllocation == null || currentAllocation.getGrant(selfId).permitCount() == 0) {
+            return new Result(PermitGrant.NONE, nowNanos + validForNanos);
         }
         int permitCount = 0;
         int previousVersion = -1;
@@ -60,7 +61,7 @@ final class PermitCalculation {
                 break;
             }
         }
-        return new Result(permitCount, nowNanos + validForNanos);
+        return new Result(currentAllocation.grant().limitPermits(permitCount), nowNanos + validForNanos);
     }
 
     private int visitLayout(ShardAllocator allocator, int shard, int retainedCount) {
@@ -69,16 +70,16 @@ final class PermitCalculation {
             return 0;
         }
         Map<Integer, Integer> use = new HashMap<>(retiredUse);
-        for (Registration holder : allocation.listHolders()) {
-            int permitCount = allocation.getPermitCount(holder.id());
+        for (Registration holder : allocation.holders()) {
+            int permitCount = allocation.grant().permitCount();
             use.merge(holder.id(), permitCount, Math::max);
             addRetiredUse(
                     holder.id(),
                     permitCount,
-                    Math.min(permitCount, holder.maxInTransitCount()),
+                    allocation.grant().maxInTransitCount(),
                     releaseTimes.findRelease(allocator.getLayout(), holder));
         }
-        return Math.min(allocation.getPermitCount(selfId), Math.max(retainedCount, countFreePermits(use)));
+        return Math.min(allocation.getGrant(selfId).permitCount(), Math.max(retainedCount, countFreePermits(use)));
     }
 
     /**

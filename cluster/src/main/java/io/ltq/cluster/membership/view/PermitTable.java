@@ -7,6 +7,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.PermitCalculation.Result;
 import io.ltq.cluster.membership.view.ReleaseTimes.Release;
 import io.ltq.cluster.membership.view.ShardAllocator.Allocation;
+import io.ltq.fetch.PermitGrant;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -70,28 +71,33 @@ public final class PermitTable {
         return index < 0 ? null : view.listRegistrations().get(index).member();
     }
 
-    public int getPermitCount(int shard, long nowNanos) {
+    public PermitGrant getGrant(int shard, long nowNanos) {
         if (self == null || nowNanos - releaseTimes.getInitialReleaseNanos() < 0) {
-            return 0;
+            return PermitGrant.NONE;
         }
         if (exclusive) {
-            return getOwnerIndex(shard) == selfIndex ? POD_PERMIT_COUNT : 0;
+            return getOwnerIndex(shard) == selfIndex
+                    ? PermitGrant.of(POD_PERMIT_COUNT, self.maxInTransitCount())
+                    : PermitGrant.NONE;
         }
         Result result = permits[shard];
         if (result == null || nowNanos - result.validUntilNanos() >= 0) {
             result = new PermitCalculation(releaseTimes, self.id(), nowNanos).computePermits(allocators, shard);
             permits[shard] = result;
         }
-        return result.permitCount();
+        return result.grant();
     }
 
     public FormerOwners getFormerOwners() {
         return formerOwners;
     }
 
-    /** Returns whether every member has acquired its allocation, apart from permits that are held back. */
-    public boolean isSettled(long nowNanos) {
-        return releaseTimes.arePermitsReleased(nowNanos);
+    /** Returns whether a handover can advance without leaving a pod under half of its permits. Safety does not depend on it. */
+    public boolean isHandoverStageComplete(long nowNanos) {
+        return view.layout().permitsSplit()
+                ? nowNanos - releaseTimes.getInitialReleaseNanos() >= 0
+                        && releaseTimes.haveAllPassed(Release::arrivedNanos, nowNanos)
+                : releaseTimes.haveAllPassed(Release::getArrivalNanos, nowNanos);
     }
 
     /** Returns the view without the senders that no longer reduce any member's permits. */

@@ -5,6 +5,7 @@ import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,9 +90,8 @@ final class ReleaseTimes {
         return releases.get(new Key(layout.version(), registration.id()));
     }
 
-    boolean arePermitsReleased(long nowNanos) {
-        return nowNanos - initialReleaseNanos >= 0
-                && releases.values().stream().allMatch(release -> nowNanos - release.inTransitNanos() >= 0);
+    boolean haveAllPassed(ToLongFunction<Release> timeOfRelease, long nowNanos) {
+        return releases.values().stream().allMatch(release -> nowNanos - timeOfRelease.applyAsLong(release) >= 0);
     }
 
     private static long selectEarlier(long firstNanos, long secondNanos) {

@@ -2,22 +2,25 @@ package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 
+import io.ltq.fetch.PermitGrant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Allocates each shard's permits under one layout. Immutable. */
+/**
+ * Allocates each shard's permits under one layout. Immutable.
+ *
+ * <p>A handover has two stages, in both of which requests go to the present owner. In the first, it keeps all permits but has
+ * few requests in transit, until its earlier ones have arrived. In the second, which lasts about a second, half of the
+ * permits pass to the future owner. See journal/permit-handover.md.
+ */
 final class ShardAllocator {
-    /** Requests go to {@code owner}; during a handover, {@code futureOwner} is allocated half the permits. */
-    record Allocation(Registration owner, Registration futureOwner) {
-        List<Registration> listHolders() {
-            return owner.id() == futureOwner.id() ? List.of(owner) : List.of(owner, futureOwner);
-        }
+    /** Enough to use all permits at a pod that responds in 0.4 s. The next owner waits for the arrival bound for this many. */
+    private static final int HANDOVER_IN_TRANSIT_COUNT = 3;
 
-        int getPermitCount(int registrationId) {
-            if (registrationId != owner.id() && registrationId != futureOwner.id()) {
-                return 0;
-            }
-            return owner.id() == futureOwner.id() ? POD_PERMIT_COUNT : POD_PERMIT_COUNT / 2;
+    /** Requests go to {@code owner}. Each of {@code holders} is allocated {@code grant}. */
+    record Allocation(Registration owner, List<Registration> holders, PermitGrant grant) {
+        PermitGrant getGrant(int registrationId) {
+            return holders.stream().anyMatch(holder -> holder.id() == registrationId) ? grant : PermitGrant.NONE;
         }
     }
 
@@ -42,7 +45,13 @@ final class ShardAllocator {
     Allocation allocateShard(int shard) {
         Registration owner = presentOwners.findOwner(shard);
         Registration futureOwner = futureOwners.findOwner(shard);
-        return owner == null || futureOwner == null ? null : new Allocation(owner, futureOwner);
+        if (owner == null || futureOwner == null) {
+            return null;
+        }
+        boolean isMoving = owner.id() != futureOwner.id();
+        List<Registration> holders = isMoving && layout.permitsSplit() ? List.of(owner, futureOwner) : List.of(owner);
+        int maxInTransitCount = isMoving ? HANDOVER_IN_TRANSIT_COUNT : owner.maxInTransitCount();
+        return new Allocation(owner, holders, PermitGrant.of(POD_PERMIT_COUNT / holders.size(), maxInTransitCount));
     }
 
     private List<Registration> selectOwners(MemberState transitionalState, List<Registration> fallback) {
