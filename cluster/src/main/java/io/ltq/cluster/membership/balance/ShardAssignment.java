@@ -24,7 +24,7 @@ final class ShardAssignment {
     /** The part of the mean target that a node takes or gives although it is on target. */
     private static final double MOVE_SIZE = 0.08;
 
-    /** Fewer unassigned requests, such as those of a lost node that may return, stay spread by hashing. */
+    /** Fewer unassigned requests, or those of one lost node that may return, stay spread by hashing. */
     private static final double TOLERATED_UNASSIGNED_SHARE = 0.2;
 
     /** A block with less than a tenth of the mean requests stays spread by hashing, in case its origin becomes busy. */
@@ -63,7 +63,7 @@ final class ShardAssignment {
                 newShards.clear(shard);
             }
         }
-        if (unassignedCount <= TOLERATED_UNASSIGNED_SHARE * totalCount) {
+        if (unassignedCount <= Math.max(meanTarget, TOLERATED_UNASSIGNED_SHARE * totalCount)) {
             newShards.clear();
         }
         double newCount = newShards.stream()

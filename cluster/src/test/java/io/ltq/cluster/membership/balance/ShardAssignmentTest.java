@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardAssignmentTest {
     private static final int ORIGIN_COUNT = 64;
@@ -62,8 +64,11 @@ class ShardAssignmentTest {
         assertThat(computeShares(revised, this::getSkewedOrigin).values()).allMatch(share -> share < 1.25);
     }
 
-    @Test
-    void keepsTableUnderSamplingNoiseAndWhileOneNodeIsLost() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 6, MEMBER_COUNT})
+    void keepsTableUnderSamplingNoiseAndWhileOneNodeIsLost(int memberCount) {
+        IntStream.range(0, MEMBER_COUNT - memberCount)
+                .forEach(index -> weights.remove("node-" + (4 + index) % MEMBER_COUNT));
         ShardTable table = balanceShards(ShardTable.EMPTY, this::getEqualOrigin);
 
         assertThat(balanceShards(table, this::getEqualOrigin)).isEqualTo(table);
