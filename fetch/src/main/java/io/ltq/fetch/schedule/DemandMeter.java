@@ -27,7 +27,7 @@ final class DemandMeter {
             pod.demandCount = 0;
         }
         pod.demandCount++;
-        if (!pod.hot && (pod.demandCount >= MIN_REPORTED_DEMAND || hasBacklog(pod))) {
+        if (!pod.hot && (pod.demandCount >= MIN_REPORTED_DEMAND || pod.hasBacklog())) {
             pod.hot = true;
             hotPods.add(pod);
         }
@@ -51,7 +51,7 @@ final class DemandMeter {
                 .toList();
         for (Pod pod : hotPods) {
             pod.demandCount = 0;
-            pod.hot = hasBacklog(pod);
+            pod.hot = pod.hasBacklog();
         }
         hotPods.removeIf(pod -> !pod.hot);
         currentSecond = (int) NANOSECONDS.toSeconds(nowNanos);
@@ -62,9 +62,5 @@ final class DemandMeter {
     /** Returns the previous second's hottest pods. Thread-safe. */
     List<PodLoad> getHottestPods() {
         return hottestPods;
-    }
-
-    private static boolean hasBacklog(Pod pod) {
-        return pod.queue != null && (pod.queue.faultDelayed || pod.queue.hasForegroundRequests());
     }
 }

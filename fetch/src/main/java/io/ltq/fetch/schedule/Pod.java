@@ -96,6 +96,11 @@ final class Pod {
                 && limiter.isUnused(nowNanos);
     }
 
+    /** Returns whether requests wait for permits, and not merely for the pacing of background requests. */
+    boolean hasBacklog() {
+        return queue != null && (queue.faultDelayed || queue.hasForegroundRequests());
+    }
+
     /** Returns an open request for {@code url}; {@link #findNextRequest} gives the others. */
     @Nullable
     PodRequest findFirstRequest(DocumentUrl url) {

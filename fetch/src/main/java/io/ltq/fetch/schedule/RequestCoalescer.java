@@ -262,6 +262,7 @@ final class RequestCoalescer {
                 && response.directives().lifetimeSeconds() > 0;
         if (response.directives().storable()
                 && (keptFresh
+                        || (response.canStandIn() && request.pod.hasBacklog())
                         || history.predictsReuse(request.url, response)
                         || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND)) {
             cache.storeResponse(request.url, response);

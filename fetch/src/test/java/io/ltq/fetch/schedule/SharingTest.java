@@ -198,6 +198,21 @@ class SharingTest {
     }
 
     @Test
+    void storesFirstResponseOfBackloggedPodOnBusyNode() {
+        pods.responder = arrival -> Reply.of(200, 10, "cache-control", "max-age=60", "wac-allow", "public=\"read\"");
+        pods.requestDocuments(
+                "other",
+                IntStream.range(0, 4000).mapToObj(pod -> "/" + pod + "/doc").toList());
+        pods.requestDocuments("anonymous1", "/popular/", 20);
+        pods.runFor(100);
+
+        assertThat(pods.fetchDocument("anonymous2", "/popular/0").isRead()).isTrue();
+        assertThat(pods.arrivals)
+                .filteredOn(arrival -> arrival.path().equals("/popular/0"))
+                .hasSize(1);
+    }
+
+    @Test
     void neverShedsShortQueueBehindSlowResponses() {
         pods.responder = arrival -> Reply.of(200, 2900);
         List<Demand> demands = IntStream.range(0, 10)
