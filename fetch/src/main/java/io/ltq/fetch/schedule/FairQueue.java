@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The lanes of the least rank go first. Rank grows with the distance from the seeds and with the number of requests that a
  * lane has had, because less depends on one of forty documents than on one of four. Within a rank, a lane's requests have
  * turns one send interval apart, from their arrival. So users take turns, and yet a newcomer passes a short visit's requests
- * only in their first second, after which they can rely on their position.
+ * only in their first second, after which they can rely on their position. The turns of background requests count from
+ * when they were due for promotion, so an older query keeps its position when its requests move to another owner.
  *
  * <p>A request that ended or changed lanes is dropped when it is next seen. Confined to the pod's event loop.
  */
@@ -48,7 +49,7 @@ final class FairQueue {
         final String user;
         final int baseRank;
         int totalCount;
-        long nextTurnNanos;
+        long nextTurnNanos = Long.MIN_VALUE;
 
         /** When the pod would have served its demand, if it had no other. */
         long completionNanos;
@@ -63,10 +64,10 @@ final class FairQueue {
             completionNanos = Math.max(nowNanos, completionNanos) + intervalNanos;
         }
 
-        void addRequest(PodRequest request, long nowNanos) {
+        void addRequest(PodRequest request, long dueNanos, long nowNanos) {
             long intervalNanos = request.pod.limiter.getSendIntervalNanos();
             recordDemand(intervalNanos, nowNanos);
-            request.turnNanos = Math.max(nowNanos, nextTurnNanos);
+            request.turnNanos = Math.max(dueNanos, nextTurnNanos);
             nextTurnNanos = request.turnNanos + intervalNanos;
             requests.add(request);
         }
@@ -97,14 +98,14 @@ final class FairQueue {
     private final ArrayDeque<PodRequest> sharedLane = new ArrayDeque<>(1);
     private boolean sharedLaneHasTurn = true;
 
-    /** Adds a new request, or moves a queued one that has become shared. */
-    void addRequest(PodRequest request, long nowNanos) {
+    /** Adds a new request, or moves a queued one that has become shared. Its turn is not before {@code dueNanos}. */
+    void addRequest(PodRequest request, long dueNanos, long nowNanos) {
         if (request.shared) {
             sharedLane.add(request);
             return;
         }
         Lane lane = getOrCreateLane(request.user, request.priority);
-        lane.addRequest(request, nowNanos);
+        lane.addRequest(request, dueNanos, nowNanos);
         lanes.add(lane);
     }
 

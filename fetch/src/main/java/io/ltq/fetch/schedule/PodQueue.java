@@ -50,12 +50,17 @@ final class PodQueue {
 
     /** Adds a new request, or moves a queued one that is promoted or has become shared. */
     void addForegroundRequest(PodRequest request, long nowNanos) {
+        addForegroundRequest(request, nowNanos, nowNanos);
+    }
+
+    /** Adds a request that has been due since {@code dueNanos}, possibly at another owner. */
+    void addForegroundRequest(PodRequest request, long dueNanos, long nowNanos) {
         request.background = false;
         if (foreground == null) {
             foreground = new FairQueue();
             request.pod.fairQueue = foreground;
         }
-        foreground.addRequest(request, nowNanos);
+        foreground.addRequest(request, dueNanos, nowNanos);
     }
 
     /** Records that {@code waiter} waits for a shared request. */
@@ -71,7 +76,7 @@ final class PodQueue {
             if (entry.promotionNanos() > nowNanos) {
                 return entry.promotionNanos();
             }
-            addForegroundRequest(entry.request(), nowNanos);
+            addForegroundRequest(entry.request(), entry.promotionNanos(), nowNanos);
         }
         return Long.MAX_VALUE;
     }

@@ -67,7 +67,7 @@ final class RequestDispatcher {
         if (isBackground) {
             queue.addBackgroundRequest(request, promotionNanos);
         } else {
-            queue.addForegroundRequest(request, nowNanos);
+            queue.addForegroundRequest(request, waiter.isBackground() ? promotionNanos : nowNanos, nowNanos);
         }
         if (request.shared) {
             queue.recordSharedWaiter(pod, waiter, nowNanos);

@@ -88,6 +88,21 @@ class BackgroundRequestTest {
     }
 
     @Test
+    void servesReroutedRequestsOfOlderQueryBeforeBacklogOfYoungerOnes() {
+        pods.queryAgeSeconds = 3;
+        for (int user = 0; user < 8; user++) {
+            requestInBackground("user" + user, "/pod/" + user + "-", 4);
+        }
+        pods.runFor(900);
+
+        pods.queryAgeSeconds = 6;
+        List<Demand> rerouted = requestInBackground("alice", "/pod/like", 8);
+        pods.runFor(500);
+
+        assertThat(rerouted).allMatch(Demand::isRead);
+    }
+
+    @Test
     void doesNotSkipPodThatRecoveredWhileItsPermitsWereHeld() {
         causeCollision();
         pods.responder =
