@@ -72,7 +72,13 @@ final class Http1Evidence extends ConnectionEvidence {
         if (nowNanos < sinceNanos + state.getMaxRoundTripNanos()) {
             return false;
         }
-        boolean verified = origin.hasRoundTripSince(sinceNanos) || state.hasRecentAcknowledgement();
+        boolean verified = origin.hasRoundTripSince(sinceNanos) || hasRoundTripSince(sinceNanos);
+        if (!verified && state.hasRecentAcknowledgement()) {
+            // The kernel's evidence must not overtake the event loop's pending reads, which may include the response.
+            connection.client.eventLoop.execute(() -> recordRoundTrip(sinceNanos, nowNanos));
+            setProbing(false, nowNanos);
+            return false;
+        }
         setProbing(!verified, nowNanos);
         return verified;
     }
