@@ -39,6 +39,12 @@ final class FairQueue {
     private static final int NORMAL_RANK = 3;
     private static final int BACKGROUND_RANK = 4;
 
+    /**
+     * The size up to which a background lane has its base rank. A query ends with the last of its lanes, so serving its small
+     * ones first gains nothing, and its largest would wait until the whole backlog is gone. See journal/failover-backlog.md.
+     */
+    private static final int BACKGROUND_LANE_SIZE = 3 * SendAuthority.POD_PERMIT_COUNT;
+
     /** Outlasts a query, so that a user who repeats a long read does not regain a newcomer's rank and starve the others. */
     private static final long LANE_RETENTION_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
 
@@ -72,10 +78,10 @@ final class FairQueue {
             requests.add(request);
         }
 
-        /** All lanes that fit into one second of the limit have their base rank. */
+        /** A foreground lane has its base rank while it fits into one second of the limit. */
         int getRank() {
-            int secondCount = (totalCount - 1) / SendAuthority.POD_PERMIT_COUNT;
-            return baseRank + 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(secondCount));
+            int baseSize = baseRank == BACKGROUND_RANK ? BACKGROUND_LANE_SIZE : SendAuthority.POD_PERMIT_COUNT;
+            return baseRank + 2 * (Integer.SIZE - Integer.numberOfLeadingZeros((totalCount - 1) / baseSize));
         }
 
         boolean isEmpty() {

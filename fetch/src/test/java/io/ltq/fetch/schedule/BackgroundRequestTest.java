@@ -103,6 +103,18 @@ class BackgroundRequestTest {
     }
 
     @Test
+    void servesLargerVisitOfOlderQueryWhileShortVisitsUseAllPermits() {
+        pods.queryAgeSeconds = 3;
+        List<Demand> visit = requestInBackground("alice", "/pod/like", 28);
+        for (int user = 0; user < 16; user++) {
+            pods.runFor(400);
+            requestInBackground("user" + user, "/pod/" + user + "-", 4);
+        }
+
+        assertThat(visit).allMatch(Demand::isRead);
+    }
+
+    @Test
     void doesNotSkipPodThatRecoveredWhileItsPermitsWereHeld() {
         causeCollision();
         pods.responder =
