@@ -55,6 +55,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 
 - [Failing over a node's pods](failover.md)
 - [Handing permits from one node to another](permit-handover.md)
+- [The queues that a change of owner leaves](failover-backlog.md)
 - [The time that a takeover adds](takeover-time.md)
 - [Keeping an overloaded cluster together](removal-damping.md)
 - [A node with a slow network](slow-nodes.md)

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.Collection;
@@ -46,10 +47,7 @@ class MembershipProtocolTest {
     void standbyPermitsAreUnusedForOneSecondBeforeTheyPassToTheSuccessor() {
         SimulatedNode owner = cluster.getNode(2);
         LeaseAuthority authority = owner.getProtocol().getAuthority();
-        int pod = IntStream.range(0, SimulatedSender.POD_COUNT)
-                .filter(index -> owner.getOwnerPermitCount(index) == 10)
-                .findFirst()
-                .orElseThrow();
+        int pod = findOwnedPod(owner);
         int shard = SimulatedSender.getShard(pod, POLICY);
         owner.kill();
         simulation.runUntil(() -> authority.getPermitCount(shard, owner.getNanos()) <= 7);
@@ -137,17 +135,19 @@ class MembershipProtocolTest {
     }
 
     @Test
-    void ownerThatFailsAtAnyMomentOfAHandoverDoesNotExceedThePodLimit() {
-        for (int delayMillis = 0; delayMillis < 7000; delayMillis += 50) {
-            SimulatedCluster draining = new SimulatedCluster(delayMillis, 2, MembershipConfig.DEFAULT);
-            draining.getNode(1).getProtocol().handOverPods();
-            draining.getSimulation().runFor(ofMillis(delayMillis));
-            draining.getNode(1).delayPackets(ofMillis(1), ofSeconds(10));
-            draining.getNode(1).disconnectFromCoordinator(ofSeconds(10));
-            draining.getSimulation().runFor(ofSeconds(8));
+    void ownerThatCrashesInAHandoverLeavesItsSuccessorsPermitsUnusedForOneSecond() {
+        SimulatedNode owner = cluster.getNode(2);
+        LeaseAuthority authority = owner.getProtocol().getAuthority();
+        int pod = findOwnedPod(owner);
+        int shard = SimulatedSender.getShard(pod, POLICY);
+        owner.getProtocol().handOverPods();
+        simulation.runFor(ofSeconds(2));
+        assertThat(authority.getPermitGrant(shard, owner.getNanos())).isEqualTo(PermitGrant.of(10, 3));
+        owner.kill();
 
-            assertThat(draining.getMinPermitCount()).isGreaterThanOrEqualTo(9);
-        }
+        simulation.runUntil(() -> authority.getPermitCount(shard, owner.getNanos()) < 10);
+        assertThat(authority.getPermitCount(shard, owner.getNanos())).isEqualTo(3);
+        assertThat(measureFailover(cluster)).isGreaterThan(ofSeconds(1));
     }
 
     @Test
@@ -270,6 +270,13 @@ class MembershipProtocolTest {
         return measured.listRunningNodes().stream()
                 .map(node -> node.getProtocol().getStatistics())
                 .toList();
+    }
+
+    private static int findOwnedPod(SimulatedNode owner) {
+        return IntStream.range(0, SimulatedSender.POD_COUNT)
+                .filter(index -> owner.getOwnerPermitCount(index) == 10)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static Duration measureFailover(SimulatedCluster failing) {

@@ -30,7 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the time that a fault adds to the reference homepages that are running, on the simulated clock. Each seed runs once
+ * Measures the time that a fault adds to the reference homepages that are running or soon follow, on the simulated clock. Each seed runs once
  * without a fault and once with each, with the same arrivals, and the ends of the same queries are compared. CPU time is
  * nearly free here. See journal/failover.md.
  *

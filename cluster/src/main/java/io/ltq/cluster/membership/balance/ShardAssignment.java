@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard table under revision. It moves adjacent shards together, because they hold pods of the same origin, and it moves
- * few, because a pod runs at half its rate during its handover. Single use.
+ * few, because a pod loses part of its rate and its cached documents in a handover. Single use.
  */
 final class ShardAssignment {
     /** The deviation from its target that a node tolerates, as a part of the mean target. */
