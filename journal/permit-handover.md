@@ -13,7 +13,7 @@ of them. Every query touches every node, so a pause in any handover delays all r
 | Wait out the old lease at every change | 2 s | Kept for crashes |
 | The old owner confirms that it stopped | 1.5 s, since its last requests still count | Not built |
 | The old owner sends its permit state | One round trip | Not built: per-pod state on the wire, requests still unanswered, and a fallback for every failure in between |
-| Split the permits 5 and 5, then switch | None; half rate for 4 s, or 9 s with the present arrival bound | Chosen |
+| Split the permits 5 and 5, then switch | None; half rate for 4 s, or 9 s with the present arrival bound | Chosen, and [since shortened](failover-backlog.md#a-handover-in-two-stages) |
 
 The split needs no message between the two nodes. It is one case of a general rule: a layout allocates permits, and a
 node uses what the others' allocations under unreleased layouts leave over. Crashes, standby permits and pattern changes
