@@ -84,3 +84,7 @@ The longer join shifted the timing of seeded tests, and two then failed.
   responses lay unread. That evidence now waits in the loop's task queue. Netty polls between its timers, so a real node probably never did this.
 - `LateRenewalTest` delayed a node just after a view change, so that one rejected renewal doubled its silence. At 40b3a2b, one of 20 seeds failed so too. The test now
   waits until the node has the view, and runs all 20.
+
+Of the simulation's seeds 0 to 399, **seed 347 fails**, though not by the pod limit. A node that is slowed 350 times, with 2.8 s of delay toward the pods, lists working ones
+as `timeout` for lack of a connection. The two faults probably add up to more than the 3.2 s that connecting may take. That was not traced or fixed.
+At 40b3a2b, seed 437 was the one failure among seeds 200 to 699: it listed working pods as `unreachable`.
