@@ -24,30 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the budget, were not read since it last looked for space. Confined to its event loop.
  */
 public final class ResponseCache {
-    private static final int ENTRY_OVERHEAD_BYTES = 500;
     private static final int STALE_RETENTION_SECONDS = 10;
-    private static final int MAX_RETENTION_SECONDS = 3600;
-
-    private static final class Entry {
-        final DocumentUrl url;
-        final PodResponse response;
-        final long expiryNanos;
-        int byteCount;
-
-        /** The document as the latest reader's query needs it. */
-        FetchResult.@Nullable Fetched projected;
-
-        boolean wasRead;
-
-        Entry(DocumentUrl url, PodResponse response, long nowNanos) {
-            this.url = url;
-            this.response = response;
-            byteCount =
-                    ENTRY_OVERHEAD_BYTES + url.text().length() + response.getFieldBytes() + response.getBodyLength();
-            int lifetimeSeconds = Math.min(response.directives().lifetimeSeconds(), MAX_RETENTION_SECONDS);
-            expiryNanos = nowNanos + SECONDS.toNanos(lifetimeSeconds + STALE_RETENTION_SECONDS);
-        }
-    }
 
     private final CacheBudget budget;
     private final RunningClock clock;
@@ -56,7 +33,7 @@ public final class ResponseCache {
     private final long keyFactor = ThreadLocalRandom.current().nextLong() | 1;
 
     /** In the order in which the hand reaches them. */
-    private final Long2ObjectLinkedOpenHashMap<Entry> entries =
+    private final Long2ObjectLinkedOpenHashMap<StoredResponse> entries =
             new Long2ObjectLinkedOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
 
     private long byteCount;
@@ -72,23 +49,21 @@ public final class ResponseCache {
     }
 
     public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
-        Entry entry = entries.get(computeKey(url, CredentialScope.ANONYMOUS));
+        StoredResponse entry = entries.get(computeKey(url, CredentialScope.ANONYMOUS));
         if (entry != null) {
-            prefetcher.consumeValue(entry.url.text().length() + entry.response.status());
+            entry.prefetchState(prefetcher);
         }
     }
 
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
-        Entry entry = scope.isAnonymous() || credentialedCount > 0 ? entries.get(computeKey(url, scope)) : null;
-        if (entry == null
-                || !entry.url.equals(url)
-                || !entry.response.scope().equals(scope)
-                || entry.response.rules().uniform() != rules.uniform()) {
+        StoredResponse entry =
+                scope.isAnonymous() || credentialedCount > 0 ? entries.get(computeKey(url, scope)) : null;
+        if (entry == null || !entry.matchesRequest(url, scope, rules)) {
             return null;
         }
         entry.wasRead = true;
-        return entry.response;
+        return entry.toResponse();
     }
 
     /**
@@ -97,15 +72,15 @@ public final class ResponseCache {
      */
     public FetchResult.Fetched projectDocument(
             DocumentUrl url, CredentialScope scope, PredicateSet predicates, Supplier<FetchResult.Fetched> projector) {
-        Entry entry = entries.get(computeKey(url, scope));
-        if (entry.projected != null && predicates.equals(entry.projected.projection())) {
-            return entry.projected;
+        StoredResponse entry = entries.get(computeKey(url, scope));
+        FetchResult.Fetched stored = entry.findProjected(predicates);
+        if (stored != null) {
+            return stored;
         }
         FetchResult.Fetched projected = projector.get();
         if (projected.projection() != null) {
             countEntry(entry, -1);
-            entry.byteCount += projected.body().length - (entry.projected == null ? 0 : entry.projected.body().length);
-            entry.projected = projected;
+            entry.setProjected(projected);
             countEntry(entry, 1);
         }
         return projected;
@@ -114,12 +89,12 @@ public final class ResponseCache {
     /** Stores {@code response}, unless the stored one's request was sent later. */
     public void storeResponse(DocumentUrl url, PodResponse response) {
         long key = computeKey(url, response.scope());
-        Entry stored = entries.get(key);
-        if (stored != null && stored.response.sentAtNanos() - response.sentAtNanos() > 0) {
+        StoredResponse stored = entries.get(key);
+        if (stored != null && stored.sentAtNanos - response.sentAtNanos() > 0) {
             return;
         }
-        Entry added = new Entry(url, response, clock.getNanos());
-        if (budget.canHold(added.byteCount)) {
+        StoredResponse added = new StoredResponse(url, response, clock.getNanos());
+        if (budget.canHold(added.getByteCount())) {
             added.wasRead = stored != null;
             countEntry(entries.putAndMoveToLast(key, added), -1);
             countEntry(added, 1);
@@ -154,18 +129,19 @@ public final class ResponseCache {
 
     private void advanceHand(boolean needsSpace) {
         long key = entries.firstLongKey();
-        Entry entry = entries.getAndMoveToLast(key);
-        if (entry.expiryNanos <= clock.getNanos() || (needsSpace && !entry.wasRead)) {
+        StoredResponse entry = entries.getAndMoveToLast(key);
+        boolean hasExpired = entry.staleAtNanos + SECONDS.toNanos(STALE_RETENTION_SECONDS) <= clock.getNanos();
+        if (hasExpired || (needsSpace && !entry.wasRead)) {
             countEntry(entries.remove(key), -1);
         }
         entry.wasRead &= !needsSpace;
     }
 
-    private void countEntry(@Nullable Entry entry, int sign) {
+    private void countEntry(@Nullable StoredResponse entry, int sign) {
         if (entry != null) {
-            byteCount += (long) sign * entry.byteCount;
-            budget.addBytes((long) sign * entry.byteCount);
-            credentialedCount += entry.response.scope().isAnonymous() ? 0 : sign;
+            byteCount += (long) sign * entry.getByteCount();
+            budget.addBytes((long) sign * entry.getByteCount());
+            credentialedCount += entry.scope.isAnonymous() ? 0 : sign;
         }
     }
 

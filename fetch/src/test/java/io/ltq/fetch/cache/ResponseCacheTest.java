@@ -12,8 +12,11 @@ import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocator;
+import io.netty.util.AsciiString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseCacheTest implements TimeSource {
     private static final String ORIGIN = "https://pods.test";
@@ -65,6 +68,30 @@ class ResponseCacheTest implements TimeSource {
         storeDocument(cache, "/Aa", 10);
 
         assertThat(containsDocument("/BB")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 404})
+    void returnsEveryComponentOfAStoredResponse(int status) {
+        DocumentUrl url = DocumentUrl.parse(ORIGIN + "/doc");
+        ResponseHead head = new ResponseHead(status);
+        head.addField("ETag", "\"caf\u00e9\"");
+        head.addField("Cache-Control", "public, max-age=60");
+        head.addField("Age", "7");
+        ResponseInterpreter.SentRequest request =
+                new ResponseInterpreter.SentRequest(url, RULES, CredentialScope.ANONYMOUS, 11, 13);
+        PodResponse response = status == 200
+                ? new ResponseInterpreter().interpretDocument(request, head, Body.of(new byte[] {1, 2}))
+                : new ResponseInterpreter().interpretHead(request, head, null);
+
+        cache.storeResponse(url, response);
+
+        assertThat(cache.findResponse(url, CredentialScope.ANONYMOUS, RULES))
+                .usingRecursiveComparison()
+                .withEqualsForFields(
+                        (CharSequence actual, CharSequence expected) -> AsciiString.contentEquals(actual, expected),
+                        "entityTag")
+                .isEqualTo(response);
     }
 
     @Override
