@@ -121,6 +121,8 @@ final class EmbeddedBookie implements AutoCloseable {
         configuration.setLedgerDirNames(new String[] {directory.toString()});
         configuration.setLedgerStorageClass(ReplayCheckingStorage.class.getName());
         configuration.setSkipListSizeLimit(4 * MIB);
+        // Entries are few and large, so the arena would allocate a mostly unused chunk of 4 MiB per table.
+        configuration.setSkipListArenaMaxAllocSize(0);
         configuration.setEntryLogSizeLimit(32L * MIB);
         configuration.setEntryLogFilePreAllocationEnabled(false);
         // The default of 512 bytes costs over 100 system calls per entry read.
