@@ -73,7 +73,8 @@ public final class FormerOwners {
 
     /** Returns the most requests to a pod of {@code shard} that one former owner can have delivered after {@code sinceNanos}. */
     public int countRequests(int shard, long sinceNanos) {
-        if (histories.length == 0) {
+        if (!hasUnreadRequests(sinceNanos + MAX_SERVER_PAUSE_NANOS)) {
+            // No shard has a later arrival.
             return 0;
         }
         ShardHistory history = histories[shard];
