@@ -62,3 +62,36 @@ Two cheaper ideas failed, on another six machines:
 - Letting admission react only to a node's delay over 3 s. In `ClusterAdmissionTest` a saturated owner's queue then exceeded its bound.
 
 The collector's control thread took 0.9% of a profile, mostly in system calls. It now sleeps 10 ms instead of 1; the gain was not measured.
+
+## Fewer live objects
+These figures are from `benchmarks/pinned-cluster.sh` on an idle machine: five nodes, JDK 25, 300,000 pods, `--direct-origin`, and async-profiler on two nodes. At 45 homepages a second a node allocated
+about 5 KB per document and had 3.0 million live objects in 1.1 GB. The response cache's 127,000 entries of ten objects each, and two more for a projection, were about half of those objects.
+An entry is now three objects, and one more for a projection. Three alternating runs of 90 + 32 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Live objects, millions | 3.10, 2.98, 3.01 | 2.25, 2.03, 1.99 |
+| Marking, evacuation and updating references, ms per cycle | 965, 935, 934 | 795, 817, 719 |
+| The collector's workers, % of CPU time | 2.2, 2.3, 2.4 | 2.0, 1.8, 1.9 |
+| The cache, % of allocation | 0.3, 0.3, 0.3 | 2.6, 2.7, 2.5 |
+| The bookie's memory table, % of allocation | 7.9, 9.1, 6.7 | 4.2, 3.2, 4.1 |
+| µs per document | 34.1, 32.5, 30.7 | 29.7, 32.1, 30.2 |
+
+The second column has [five other changes](owner-cost.md#a-profile-of-five-nodes) too. The first run on a fresh machine was always the slowest, so **the gain in total CPU time is within the noise**.
+A hit now rebuilds its response, which costs most of what the bookie saves without its arena. Total allocation did not fall measurably.
+
+## The pacer
+The collector's log showed a cost that is neither a pause nor CPU time. During a cycle, Shenandoah makes allocating threads sleep once they are a tenth of the free heap ahead of its progress.
+The same cluster had heaps of 8.6 GiB and was offered 50 homepages a second for 75 + 35 s, with the settings in rotation. Cycles count from a node's 55th second.
+
+| Setting | Cycles that delayed threads | Longest delay of one cycle, all threads, ms | µs per document | First result, p99 | 90% of rows, p99 |
+| --- | --- | --- | --- | --- | --- |
+| The JDK's defaults | 28 of 119 | 822, 442, 806, 1,345 | 32.4, 27.7, 28.7, 30.2 | 1.28, 1.08, 1.13, 1.18 | 1.48, 1.33, 1.33, 1.38 |
+| `ShenandoahMinFreeThreshold=25` | 0 of 105 | | 29.8, 29.3, 29.6 | 1.37, 1.12, 1.17 | 1.58, 1.30, 1.37 |
+| **`ShenandoahPacingCycleSlack=60`** | 0 of 78 | | 28.3, 29.9, 28.5 | 1.12, 1.11, 1.10 | 1.33, 1.35, 1.37 |
+
+No cycle degenerated to a pause. The earlier start takes a third more cycles, and its first run refused 5% of the queries. The slack costs nothing measurable, but **no gain in latency is established**:
+cycles last only a second here, and several long delays fell in the warm-up. It has not run on the virtual machines, whose cycles last 2-4 s.
+
+Turning off both the pacer and concurrent class unloading gave 1.12, 1.14 and 1.21 for the first result, against 2.03, 1.36 and 1.22, at 45 a second. It was not kept:
+JDK 25 warns about the first option, and nothing would then slow a burst of allocation before the heap is full.

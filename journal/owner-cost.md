@@ -82,3 +82,17 @@ up to a power of two and at most 20 ms. That is about 400 packets a second per l
 with up to four connections. HTTP/1.1 requests do not share packets, so they do not lengthen the period.
 
 A token bucket of writes was rejected on paper: with three connections it alternates between batching and hundreds of single writes.
+
+## A profile of five nodes
+In [the runs that counted live objects](garbage-collector.md#fewer-live-objects), no method of ltq exceeded SHA-256's 2.3% of a node. The changes ran together, so each is judged by its own code's share of the profile.
+
+| Change | Before, % | After, % | Kept |
+| --- | --- | --- | --- |
+| `FormerOwners` skips a shard's history once the server has read past every arrival: CPU | 1.10, 1.10, 1.46 | 0.07, 0.07, 0.06 | Yes. It matters for two minutes after a handover |
+| The bookie's memory table has no arena: allocation | 7.9, 9.1, 6.7 | 4.2, 3.2, 4.1 | Yes |
+| A session reuses the previous URL's origin and location: CPU | 1.89, 2.13, 1.66 | 2.35, 2.28, 2.39 | No. Allocation stayed at 6%, so consecutive URLs seem to share a pod rarely |
+| `LoopRoutes` skips an emptied set of retained pods: CPU | 0.85, 0.98, 1.03 | 0.93, 0.86, 0.96 | No |
+| Followed links are keyed without their number's flag bits: CPU | 0.55, 0.42, 0.96 | 0.31, 0.41, 0.38 | No. Ten later runs had 0.25-1.05 |
+
+Request state in flat arrays was again not built. `Waiter`, `PodRequest`, `PodExchange` and `Transfer` together were 2-5% of the live objects and 5-7% of the allocated bytes, which bounds the gain for a collector
+that takes under 3% of the CPU time. The effect on cache misses is unknown. The largest allocation is the body, at 14-16%; reusing its array would need an owner for each body, which results and caches now share freely.
