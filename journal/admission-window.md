@@ -17,3 +17,18 @@ fairness and the throttle remain. There are four reasons to refuse.
 
 Halving the greatest rate of decrease failed two cases of `ClusterAdmissionTest`, and a target of 12 ms failed six. On the machines, targets of 10 and 60 ms
 gave nearly the same latencies at 400 a second (1.32 and 1.36 for the first result at p99), so the target stayed.
+
+## The target and the first result
+
+Under overload, five pinned nodes of 6a3b17e had a later first result than those of f72c94a: 2.03, 1.86 and 1.61 at p99, against 1.39, 1.39 and 1.26. The release's target was 4 ms, so
+a second series alternated the two targets at 6a3b17e. Each run was offered 80 homepages a second for 75 + 25 s, and verified.
+
+| Target | Served per second | First result, p99 | 90% of rows, p99 |
+| --- | --- | --- | --- |
+| 9 ms | 47.2, 55.6, 52.4 | 1.47, 1.53, 1.36 | 1.54, 1.54, 1.52 |
+| 4 ms | 54.7, 45.0, 46.5 | 1.26, 1.45, 1.42 | 1.42, 1.63, 1.43 |
+
+With 4 ms, two of three runs kept every latency bound, against none, but the ranges overlap and the median rate was 11% lower. The default stays until that is measured on separate machines.
+
+The same commit did much better in the second series than in the first. That series ran on a fresh machine and fetched the manifests of 100 sampled queries instead of 600, which in 25 s are
+almost half of all. So serving manifests may be what delays first results; this was not isolated. Late first results came in bursts of two to four seconds, and hardly any of their excess was a wait for permits.
