@@ -184,3 +184,30 @@ In the same run, the cluster accepted only 4,469 of 17,503 queries, and one clie
 In the first two runs, 239 entries of the nearly saturated pods were skipped with `deadline`, and labelled so.
 
 Not covered: coordinator faults, partitions, lost disks, power loss, three nodes down, DPoP or client credentials toward pods, uniform origins, redirects, HTTP/2, TLS, retention and deliberate overload.
+
+## At 6a3b17e, on separate machines
+
+A new check, written from the contract, ran on five virtual machines of 4 cores: four nodes, three of them with a coordinator, and one for clients and pods. It offered about 43 queries and
+12 proofs a second for 495 s. Its four origins include an HTTP/2 one and a uniform one, and eight pods were saturated. Oxigraph evaluates rows and link queries.
+The verifier reported all 33 violations that were injected into records. On one machine, it also reproduced the lost key above at 82d3479, once in 16 restarts of pairs.
+
+The faults were a kill, a kill with an emptied disk, three pauses of 1.2 to 8 s, a split into halves, a one-way partition, two consecutive restarts of pairs with `--warm-up 0s`, and a power loss of all nodes.
+
+| | Count | Wrong |
+| --- | --- | --- |
+| Accepted queries, 284 of them resumed after a fault: rows, offsets, labels, isolation, sharing | 16,040 | 0 |
+| Complete pairs of `demand` and `query` | 801 | 0 |
+| Queries with `required` | 753 | 0 |
+| Other uses of accepted proofs | 14,941 | 0 |
+| Other bodies under a bound key, without 503s | 6,897 | 0 |
+| Repeated keys that got 201 | 15,094 | **23** ran twice |
+
+All 23 keys were first used within 11 s before the power loss, which the guarantee excludes. Eleven arrivals at one pod spanned at least 1,008 ms. No token was on a disk or in a log.
+131 entries of the saturated pods were skipped with `deadline`. Of 96 proofs that were sent twice at once, every use was refused.
+
+**Cold nodes under load stay unavailable. Not fixed.** Three restarted nodes were ready after 44-47 s, and the fourth not within the 70 s until the power loss. Over 1,700 calls got no response in 8 s,
+37 streams were silent for 2.5 s, and `/internal/key-pages` failed with broken pipes. At 82d3479, four cold nodes on one machine did the same without any fault: in one of two starts on ten shared cores, and in the only one on six.
+That run accepted 832 of 1,979 queries, refused none as `busy`, and recovered only after new queries had stopped. Four of six stack samples of the HTTP event loops were in TLS handshakes, and the forwarding ports had 4,870 sockets.
+The likely cause is that each concurrent call between nodes needs its own connection, and that a timeout closes it.
+
+Not covered: the four further restarts of pairs that were planned, so two are weak evidence for the fix of the lost keys; deliberate overload, drains, retention, revalidation, client credentials and TLS toward pods.

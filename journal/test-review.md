@@ -134,3 +134,15 @@ with 9-51% refused. In the second of those, 50 to 200 threads were runnable on 3
 as it should. No promise was broken, and a fourth run passed at a load average of about 30. The test is unchanged.
 
 The upper bounds of `ShardBalancingTest` are as they were again.
+
+## The tests that changed from 40b3a2b to 6a3b17e
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| c4b3f62 | One case of `BodyBacklogTest` runs without the server's limit on stream resets | Justified. In 11 repetitions, early retries occurred in exactly the 8 with a closed connection. With retries that do not wait for a window, it still fails on both protocols. The new case with a limit omits the bound of two requests per document, which would hold: at most 2,591 for 2,048 |
+| c012f54 | `LateRenewalTest` waits for the last view before its delays, and has 20 seeds instead of one | Same assertions, narrower scenario: short delays of a node with an outdated view can remove it, and this test no longer covers that. Judged by reading |
+| 0bc1365 | `ExhaustionTest` requires that every homepage is accepted | Stricter |
+| 1c085b8, 8aef391 | `KeyRegistryTest` waits until the members are the first stored list; new cases | Stricter. `TestCluster` and `SimulatedNode` stub the new condition of readiness |
+| 86df8e1 | `SimulatedSender` takes its bound on requests in transit from the grant | Follows the protocol; no assertion changed |
+| 3c41d60, cf9e5f1 | `FailoverBenchmark` pauses a node for 10 s instead of 60 s | Not a test, but its figures for pauses now describe another fault |
+| 4660dc1, 6917659, 296eefb, 6c02ceb, f94cd5b, 8a981f5, 522174d, 0971fe5, 8c6d733, eaaf374, b4fc7dd, 9afe287 | New cases, parameters and signatures | As strict or stricter. The last four were judged by their combined difference, which only adds lines |
