@@ -26,6 +26,12 @@ public final class Forwarder {
     /** Each forwarded stream holds one connection, so that one slow client cannot stall another's stream. */
     private static final int MAX_CONNECTIONS_PER_NODE = 4096;
 
+    /**
+     * A node's own calls queue for this many connections. Otherwise a slow peer would get a TLS handshake for each
+     * further call, which slows it more. See journal/cold-start.md.
+     */
+    private static final int MAX_INTERNAL_CONNECTIONS_PER_NODE = 32;
+
     /** A node of a large cluster uses each peer rarely, and a TLS handshake would delay the query's first row. */
     private static final int KEEP_ALIVE_SECONDS = 120;
 
@@ -33,6 +39,7 @@ public final class Forwarder {
             "Authorization", "Accept", "Content-Type", "Last-Event-ID", "Idempotency-Key", PodCredential.HEADER_NAME);
 
     private final HttpClient client;
+    private final HttpClient internalClient;
     private final Membership membership;
 
     public Forwarder(Vertx vertx, Membership membership, @Nullable ClusterCertificates certificates) {
@@ -45,6 +52,8 @@ public final class Forwarder {
             TlsOptions.enableMutualTls(options.setVerifyHost(false), certificates);
         }
         client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS_PER_NODE));
+        internalClient =
+                vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_INTERNAL_CONNECTIONS_PER_NODE));
     }
 
     /**
@@ -60,13 +69,16 @@ public final class Forwarder {
 
     /** Returns the body of a GET of {@code path} from {@code member}, on behalf of the sender of {@code call}. */
     public Future<Buffer> fetchBody(ApiCall call, Member member, String path) {
-        return exchangeBodies(createRequestOptions(call, member).setURI(path), Buffer.buffer());
+        return exchangeBodies(client, createRequestOptions(call, member).setURI(path), Buffer.buffer());
     }
 
     /** Returns the body of the response to a POST that this node sends to {@code member} on its own behalf. */
     public Future<Buffer> postBody(Member member, String path, Buffer body) {
         return exchangeBodies(
+                internalClient,
                 new RequestOptions()
+                        // Removes the request from the pool's queue.
+                        .setConnectTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis())
                         .setHost(member.host())
                         .setPort(member.forwardPort())
                         .setMethod(HttpMethod.POST)
@@ -74,7 +86,7 @@ public final class Forwarder {
                 body);
     }
 
-    private Future<Buffer> exchangeBodies(RequestOptions options, Buffer body) {
+    private static Future<Buffer> exchangeBodies(HttpClient client, RequestOptions options, Buffer body) {
         return client.request(options.setIdleTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis()))
                 .compose(request -> request.send(body)
                         .expecting(HttpResponseExpectation.SC_OK)
