@@ -23,3 +23,15 @@ Six machines were offered 40 homepages a second from the first moment, above the
 
 In all three, the first seconds had p99 ratios of 3-4 for the first result. The guess was that real queries invalidate the warm-up's code. But the last run had only 172 deoptimizations
 in 20,000 compilations: the compiler works on code that the warm-up never reaches, such as the API and the log, or has not reached yet. A warm-up that helps would have to be a real query through a real cluster.
+
+## Handshakes between cold nodes
+[The independent check](independent-check.md#at-6a3b17e-on-separate-machines) found cold nodes that stopped responding. Each concurrent call to a registrar opened a TLS connection, up to 4,096 per peer,
+so a slow peer got ever more handshakes. Those calls now queue for a pool of their own. Four cold nodes on six cores were offered queries with keys and proofs for 40 s, twice per version.
+The versions ran side by side and then swapped cores.
+
+| Version | Successful calls | Calls that ended in silence |
+| --- | --- | --- |
+| 6a3b17e | 3,156 and 2,949 | 4,668 and 4,773 |
+| A pool of 32 | 9,684 and 9,457 | 28 and 27 |
+
+The size was not tuned, and no test guards it. Hundreds of calls still get 503 in the first 30 to 40 s. Forwarded streams still take a connection each; HTTP/2 between nodes would remove those handshakes too.

@@ -205,7 +205,7 @@ The faults were a kill, a kill with an emptied disk, three pauses of 1.2 to 8 s,
 All 23 keys were first used within 11 s before the power loss, which the guarantee excludes. Eleven arrivals at one pod spanned at least 1,008 ms. No token was on a disk or in a log.
 131 entries of the saturated pods were skipped with `deadline`. Of 96 proofs that were sent twice at once, every use was refused.
 
-**Cold nodes under load stay unavailable. Not fixed.** Three restarted nodes were ready after 44-47 s, and the fourth not within the 70 s until the power loss. Over 1,700 calls got no response in 8 s,
+**Cold nodes under load stay unavailable;** this was [reduced](cold-start.md#handshakes-between-cold-nodes) afterwards. Three restarted nodes were ready after 44-47 s, and the fourth not within the 70 s until the power loss. Over 1,700 calls got no response in 8 s,
 37 streams were silent for 2.5 s, and `/internal/key-pages` failed with broken pipes. At 82d3479, four cold nodes on one machine did the same without any fault: in one of two starts on ten shared cores, and in the only one on six.
 That run accepted 832 of 1,979 queries, refused none as `busy`, and recovered only after new queries had stopped. Four of six stack samples of the HTTP event loops were in TLS handshakes, and the forwarding ports had 4,870 sockets.
 The likely cause is that each concurrent call between nodes needs its own connection, and that a timeout closes it.
