@@ -52,9 +52,8 @@ final class RequestDispatcher {
         long nowNanos = clock.getNanos();
         long promotionNanos = pacer.getPromotionNanos(waiter);
         boolean isBackground = promotionNanos > nowNanos;
-        boolean mayGoFirst = isBackground
-                ? pod.queue == null && nowNanos >= pod.nextBackgroundNanos
-                : pod.queue == null || !(pod.queue.faultDelayed || pod.queue.hasForegroundRequests());
+        boolean mayGoFirst =
+                isBackground ? pod.queue == null && nowNanos >= pod.nextBackgroundNanos : !pod.hasBacklog();
         if (mayGoFirst && !request.paced && pod.limiter.getFreeCount(getGrant(pod), nowNanos) > 0) {
             sendRequest(request);
             return;
