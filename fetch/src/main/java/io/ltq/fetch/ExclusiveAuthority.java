@@ -30,8 +30,8 @@ public final class ExclusiveAuthority implements SendAuthority {
     }
 
     @Override
-    public int getPermitCount(int shard, long nowNanos) {
-        return POD_PERMIT_COUNT;
+    public PermitGrant getPermitGrant(int shard, long nowNanos) {
+        return PermitGrant.ALL;
     }
 
     @Override

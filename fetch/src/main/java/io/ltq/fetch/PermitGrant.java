@@ -19,6 +19,7 @@ public record PermitGrant(int permitCount, int maxInTransitCount) {
             .toArray(PermitGrant[]::new);
 
     public static final PermitGrant NONE = of(0, 0);
+    public static final PermitGrant ALL = of(POD_PERMIT_COUNT, POD_PERMIT_COUNT);
 
     /** Returns a shared instance. Both counts must be in [0, {@link SendAuthority#POD_PERMIT_COUNT}]. */
     public static PermitGrant of(int permitCount, int maxInTransitCount) {

@@ -28,15 +28,10 @@ public interface SendAuthority {
     long MAX_SERVER_PAUSE_NANOS = 120_000_000_000L;
 
     /** The authority of a process that shares its pods with no other. */
-    SendAuthority EXCLUSIVE = (shard, nowNanos) -> POD_PERMIT_COUNT;
+    SendAuthority EXCLUSIVE = (shard, nowNanos) -> PermitGrant.ALL;
 
-    /** Returns how many permits of each pod in {@code shard} this process may use at {@code nowNanos}; 0 to wait. */
-    int getPermitCount(int shard, long nowNanos);
-
-    /** Returns {@link #getPermitCount} together with the limit on requests in transit that applies with it. */
-    default PermitGrant getPermitGrant(int shard, long nowNanos) {
-        return PermitGrant.of(getPermitCount(shard, nowNanos), POD_PERMIT_COUNT);
-    }
+    /** Returns what this process may send to each pod in {@code shard} at {@code nowNanos}. */
+    PermitGrant getPermitGrant(int shard, long nowNanos);
 
     /** Returns false if {@link #countFormerRequests} is 0 for every shard and the last {@link #MAX_SERVER_PAUSE_NANOS}. */
     default boolean hasFormerOwners(long nowNanos) {

@@ -232,7 +232,7 @@ class BoundCredentialTest extends LoopbackFixture {
                 call -> call.sendResponse(
                         200, call.headers().get("authorization").getBytes(UTF_8)));
         AtomicInteger permitCount = new AtomicInteger();
-        authority = (shard, nowNanos) -> permitCount.get();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         List<CompletableFuture<FetchResult>> results =
                 startQuery(List.of(pod.getOrigin() + "/a/doc"), new PodCredential.Bearer("old"));
         await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);

@@ -105,7 +105,8 @@ class ConnectTimeoutTest extends LoopbackFixture {
     void excludesTimeWithoutAuthority() throws IOException {
         AtomicInteger permitCount = new AtomicInteger();
         // The authority is lost as soon as the attempt begins.
-        authority = (shard, nowNanos) -> getFetcher().getConnectionCount() == 0 ? 10 : permitCount.get();
+        authority = (shard, nowNanos) ->
+                PermitGrant.ALL.limitPermits(getFetcher().getConnectionCount() == 0 ? 10 : permitCount.get());
         CompletableFuture<FetchResult> result = startFetch(startSlowServer(2800) + "/doc", 2000);
         await().atMost(30, SECONDS).until(() -> getFetcher().getCount(FetchCounter.CONNECTIONS_OPENED) > 0);
         permitCount.set(10);

@@ -152,7 +152,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
     @Test
     void discardsBufferedRequestsOnLossOfAuthorityAndRepeatsThemLater() {
         AtomicInteger permitCount = new AtomicInteger(10);
-        authority = (shard, nowNanos) -> permitCount.get();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         AtomicBoolean reading = new AtomicBoolean();
         TestServer server = startServer(Protocol.HTTP_2, call -> {
             if (reading.get() && call.getConnection().config().isAutoRead()) {
@@ -183,7 +183,7 @@ class ConnectionHandlingTest extends LoopbackFixture {
     @Test
     void appliesChangedPolicyToWaitingRequests() {
         AtomicInteger permitCount = new AtomicInteger();
-        authority = (shard, nowNanos) -> permitCount.get();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         TestServer server = startServer(Protocol.HTTP_1, call -> call.sendStatus(401));
         List<CompletableFuture<FetchResult>> results = startQuery(
                 createUrls(8, index -> server.getOrigin() + "/" + index + "/doc"), new PodCredential.Bearer("secret"));

@@ -27,7 +27,7 @@ class FetchLoopTest extends LoopbackFixture {
     @Test
     void countsRequestsAsOpenBeforeTheLoopAcceptsThem() {
         CompletableFuture<Integer> permitCount = new CompletableFuture<>();
-        authority = (shard, nowNanos) -> permitCount.join();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.join());
 
         sendRequests(FetchPriority.NORMAL);
         sendRequests(FetchPriority.BACKGROUND);

@@ -101,7 +101,7 @@ class FetchTimeoutTest extends LoopbackFixture {
     @Test
     void repeatsRequestThatFailsWhileAuthorityIsLost() {
         AtomicInteger permitCount = new AtomicInteger(10);
-        authority = (shard, nowNanos) -> permitCount.get();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         AtomicBoolean first = new AtomicBoolean(true);
         TestServer server = startServer(Protocol.HTTP_1, call -> {
             if (first.getAndSet(false)) {

@@ -3,6 +3,7 @@ package io.ltq.server;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -47,7 +48,7 @@ public final class FakeMembership implements Membership {
     }
 
     @Override
-    public int getPermitCount(int shard, long nowNanos) {
+    public PermitGrant getPermitGrant(int shard, long nowNanos) {
         throw new UnsupportedOperationException();
     }
 

@@ -32,11 +32,6 @@ final class LeaseAuthority implements SendAuthority {
     }
 
     @Override
-    public int getPermitCount(int shard, long nowNanos) {
-        return getPermitGrant(shard, nowNanos).permitCount();
-    }
-
-    @Override
     public PermitGrant getPermitGrant(int shard, long nowNanos) {
         Lease currentLease = lease;
         if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {

@@ -145,11 +145,6 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
 
     /** Permits that a successor holds in advance are not offered, so that queued requests move on to the owner. */
     @Override
-    public int getPermitCount(int shard, long nowNanos) {
-        return getPermitGrant(shard, nowNanos).permitCount();
-    }
-
-    @Override
     public PermitGrant getPermitGrant(int shard, long nowNanos) {
         return isOwnedElsewhere(shard) ? PermitGrant.NONE : authority.getPermitGrant(shard, nowNanos);
     }

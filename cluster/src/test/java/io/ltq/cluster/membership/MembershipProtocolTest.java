@@ -50,9 +50,11 @@ class MembershipProtocolTest {
         int pod = findOwnedPod(owner);
         int shard = SimulatedSender.getShard(pod, POLICY);
         owner.kill();
-        simulation.runUntil(() -> authority.getPermitCount(shard, owner.getNanos()) <= 7);
+        simulation.runUntil(
+                () -> authority.getPermitGrant(shard, owner.getNanos()).permitCount() <= 7);
 
-        assertThat(authority.getPermitCount(shard, owner.getNanos())).isEqualTo(7);
+        assertThat(authority.getPermitGrant(shard, owner.getNanos()).permitCount())
+                .isEqualTo(7);
         assertThat(simulation.runUntil(
                         () -> cluster.listRunningNodes().stream().anyMatch(node -> node.getOwnerPermitCount(pod) > 0)))
                 .isGreaterThan(ofSeconds(1));
@@ -145,8 +147,10 @@ class MembershipProtocolTest {
         assertThat(authority.getPermitGrant(shard, owner.getNanos())).isEqualTo(PermitGrant.of(10, 3));
         owner.kill();
 
-        simulation.runUntil(() -> authority.getPermitCount(shard, owner.getNanos()) < 10);
-        assertThat(authority.getPermitCount(shard, owner.getNanos())).isEqualTo(3);
+        simulation.runUntil(
+                () -> authority.getPermitGrant(shard, owner.getNanos()).permitCount() < 10);
+        assertThat(authority.getPermitGrant(shard, owner.getNanos()).permitCount())
+                .isEqualTo(3);
         assertThat(measureFailover(cluster)).isGreaterThan(ofSeconds(1));
     }
 

@@ -72,7 +72,9 @@ final class SimulatedNode implements TimeSource {
         PermitTable table = protocol.getAuthority().getTable();
         int shard = SimulatedSender.getShard(pod, table.getView().policy().policy());
         boolean serving = !killed && pauseCount == 0 && member.equals(table.getOwner(shard));
-        return serving ? protocol.getAuthority().getPermitCount(shard, getNanos()) : 0;
+        return serving
+                ? protocol.getAuthority().getPermitGrant(shard, getNanos()).permitCount()
+                : 0;
     }
 
     void kill() {

@@ -105,7 +105,7 @@ class ZooKeeperMembershipTest {
 
     private int getMaxPermitCount(int shard) {
         return nodes.stream()
-                .mapToInt(node -> node.getPermitCount(shard, System.nanoTime()))
+                .mapToInt(node -> node.getPermitGrant(shard, System.nanoTime()).permitCount())
                 .max()
                 .orElseThrow();
     }

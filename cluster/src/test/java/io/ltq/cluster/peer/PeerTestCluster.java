@@ -6,6 +6,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.Transports;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -112,8 +113,8 @@ final class PeerTestCluster implements AutoCloseable {
         }
 
         @Override
-        public int getPermitCount(int shard, long nowNanos) {
-            return POD_PERMIT_COUNT;
+        public PermitGrant getPermitGrant(int shard, long nowNanos) {
+            return PermitGrant.ALL;
         }
 
         @Override

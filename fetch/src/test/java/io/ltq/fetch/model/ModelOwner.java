@@ -29,17 +29,8 @@ final class ModelOwner implements SchedulerHost {
     private static final Body BODY = Body.of(new byte[1064]);
 
     /** That of a cluster node with default settings. */
-    private static final SendAuthority AUTHORITY = new SendAuthority() {
-        @Override
-        public int getPermitCount(int shard, long nowNanos) {
-            return POD_PERMIT_COUNT;
-        }
-
-        @Override
-        public PermitGrant getPermitGrant(int shard, long nowNanos) {
-            return PermitGrant.of(POD_PERMIT_COUNT, 7);
-        }
-    };
+    private static final SendAuthority AUTHORITY =
+            (shard, nowNanos) -> PermitGrant.of(SendAuthority.POD_PERMIT_COUNT, 7);
 
     final EventQueue events;
     final FetchCounters counters = new FetchCounters();

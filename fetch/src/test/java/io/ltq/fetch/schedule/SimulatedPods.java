@@ -119,11 +119,6 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         random = new Random(seed);
         SendAuthority authority = new SendAuthority() {
             @Override
-            public int getPermitCount(int shard, long nowNanos) {
-                return permitCount;
-            }
-
-            @Override
             public PermitGrant getPermitGrant(int shard, long nowNanos) {
                 return PermitGrant.of(permitCount, maxInTransitCount);
             }

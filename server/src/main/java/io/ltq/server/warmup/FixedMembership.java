@@ -3,6 +3,7 @@ package io.ltq.server.warmup;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -53,8 +54,8 @@ final class FixedMembership implements Membership {
     }
 
     @Override
-    public int getPermitCount(int shard, long nowNanos) {
-        return POD_PERMIT_COUNT;
+    public PermitGrant getPermitGrant(int shard, long nowNanos) {
+        return PermitGrant.ALL;
     }
 
     @Override
