@@ -10,6 +10,7 @@ import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.fetch.TestServer.Protocol;
+import io.ltq.fetch.http.Sha256;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -72,6 +73,41 @@ class ResponseHandlingTest extends LoopbackFixture {
         assertThat(getBodyText(documents.get(0))).contains("first").doesNotContain("second");
         assertThat(getBodyText(documents.get(1))).isEqualTo(turtle);
         assertThat(documents.get(0).sha256()).isEqualTo(documents.get(1).sha256());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void storesOwnCopyOfBodyThatWasParsedInReadBuffer(Protocol protocol) {
+        TestServer server = startServer(
+                protocol,
+                call -> call.sendResponse(
+                        200,
+                        createTurtle(call.path()).getBytes(UTF_8),
+                        "content-type",
+                        "text/turtle",
+                        "cache-control",
+                        "max-age=60"));
+        List<String> paths = createUrls(50, index -> "/pod" + index + "/doc");
+        List<String> urls =
+                paths.stream().map(path -> server.getOrigin() + path).toList();
+        PredicateSet predicates = PredicateSet.of(List.of("urn:kept".getBytes(UTF_8)));
+
+        assertThat(startQuery(urls, null, predicates))
+                .zipSatisfy(
+                        paths,
+                        (result, path) -> assertThat(getBodyText(result.join()))
+                                .contains(path)
+                                .doesNotContain("second"));
+        assertThat(fetchDocuments(urls, null)).zipSatisfy(paths, (result, path) -> {
+            assertThat(getBodyText(result)).isEqualTo(createTurtle(path));
+            assertThat(((FetchResult.Fetched) result).sha256())
+                    .isEqualTo(Sha256.computeHash(createTurtle(path).getBytes(UTF_8)));
+        });
+        assertThat(getFetcher().getCount(FetchCounter.CACHE_HITS)).isEqualTo(paths.size());
+    }
+
+    private static String createTurtle(String keptText) {
+        return "<#it> <urn:kept> '" + keptText + "'; <urn:dropped> 'second' .";
     }
 
     @Test

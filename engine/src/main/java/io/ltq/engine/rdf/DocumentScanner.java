@@ -53,10 +53,11 @@ final class DocumentScanner {
         int initialSize = triples.size();
         try {
             RdfSyntax bodySyntax = selectSyntax(document.contentType());
-            collector.startDocument(document, budget, triples);
+            collector.startDocument(document.url(), document.body().length, budget, triples);
             boolean isRdf = switch (bodySyntax) {
                 case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> {
-                    turtleParser.parseBody(transcodeBody(document), bodySyntax);
+                    byte[] body = transcodeBody(document);
+                    turtleParser.parseBody(body, 0, body.length, bodySyntax);
                     yield true;
                 }
                 case JSON_LD, ACTIVITY_STREAMS, JSON ->
@@ -73,6 +74,27 @@ final class DocumentScanner {
         } catch (ParseAbortedException e) {
             triples.size(initialSize);
             return e.getResult();
+        }
+    }
+
+    /**
+     * Scans the body {@code bytes[start, end)} on an event loop, and returns whether it parses. Returns false at once unless
+     * it is in UTF-8 and in a syntax of the {@link TurtleParser}.
+     */
+    boolean tryScanRange(String url, String bodyContentType, byte[] bytes, int start, int end, IntArrayList triples) {
+        try {
+            RdfSyntax bodySyntax = selectSyntax(bodyContentType);
+            boolean isSupported = switch (bodySyntax) {
+                case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> charset.equals(UTF_8);
+                default -> false;
+            };
+            if (isSupported) {
+                collector.startDocument(url, end - start, ParseBudget.EVENT_LOOP, triples);
+                turtleParser.parseBody(bytes, start, end, bodySyntax);
+            }
+            return isSupported;
+        } catch (ParseAbortedException e) {
+            return false;
         }
     }
 

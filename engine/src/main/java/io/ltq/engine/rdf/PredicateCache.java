@@ -65,7 +65,7 @@ final class PredicateCache {
         int start = input.getPosition();
         nameEnd = -1;
         // An IRI reference may depend on the base.
-        if (start + KEY_BYTES > bytes.length || bytes[start] == '<') {
+        if (start + KEY_BYTES > input.getEnd() || bytes[start] == '<') {
             return false;
         }
         int length = ByteSearch.findEither(bytes, start, start + KEY_BYTES, ' ', ' ') - start;

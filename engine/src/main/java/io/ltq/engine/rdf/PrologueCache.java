@@ -16,12 +16,12 @@ final class PrologueCache {
     /** The end of the current document's prologue, or {@link #NOT_REUSABLE} after any other prefix directive. */
     private int prologueEnd;
 
-    /** Returns the length of the retained prologue if {@code body} starts with it, otherwise 0. */
-    int startDocument(byte[] body) {
-        if (!Arrays.equals(body, 0, Math.min(body.length, prologue.length), prologue, 0, prologue.length)) {
+    /** Returns the end of the retained prologue if {@code bytes[start, end)} starts with it, otherwise {@code start}. */
+    int startDocument(byte[] bytes, int start, int end) {
+        if (!Arrays.equals(bytes, start, Math.min(end, start + prologue.length), prologue, 0, prologue.length)) {
             prologue = ByteArrays.EMPTY_ARRAY;
         }
-        prologueEnd = prologue.length;
+        prologueEnd = start + prologue.length;
         return prologueEnd;
     }
 
@@ -35,9 +35,9 @@ final class PrologueCache {
         prologueEnd = isAbsolute && start == prologueEnd ? end : NOT_REUSABLE;
     }
 
-    void finishDocument(byte[] body) {
-        if (prologueEnd > prologue.length) {
-            prologue = Arrays.copyOf(body, prologueEnd);
+    void finishDocument(byte[] bytes, int start) {
+        if (prologueEnd > start + prologue.length) {
+            prologue = Arrays.copyOfRange(bytes, start, prologueEnd);
         }
     }
 }

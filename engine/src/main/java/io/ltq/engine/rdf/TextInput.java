@@ -11,11 +11,27 @@ public class TextInput {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private byte[] bytes = {};
+    private int textStart;
+    private int end;
     private int position;
 
     public void resetTo(byte[] body) {
-        bytes = body;
-        position = findTextStart(body);
+        resetTo(body, 0, body.length);
+    }
+
+    /** Begins the body {@code array[bodyStart, bodyEnd)}. Positions are indexes in {@code array}. */
+    void resetTo(byte[] array, int bodyStart, int bodyEnd) {
+        int markEnd = Math.min(bodyEnd, bodyStart + BYTE_ORDER_MARK.length);
+        bytes = array;
+        textStart = Arrays.equals(array, bodyStart, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+                ? markEnd
+                : bodyStart;
+        end = bodyEnd;
+        position = textStart;
+    }
+
+    int getEnd() {
+        return end;
     }
 
     public byte[] getArray() {
@@ -39,7 +55,7 @@ public class TextInput {
     }
 
     public int peekByte(int distance) {
-        return position + distance < bytes.length ? bytes[position + distance] & 0xFF : END;
+        return position + distance < end ? bytes[position + distance] & 0xFF : END;
     }
 
     /** Consumes the next byte if it is {@code expected}. */
@@ -82,7 +98,7 @@ public class TextInput {
     public String describePosition() {
         int line = 1;
         int column = 1;
-        for (int index = findTextStart(bytes); index < Math.min(position, bytes.length); index++) {
+        for (int index = textStart; index < Math.min(position, end); index++) {
             if (bytes[index] == '\n') {
                 line++;
                 column = 1;
@@ -91,10 +107,6 @@ public class TextInput {
             }
         }
         return "line " + line + ", column " + column;
-    }
-
-    private static int findTextStart(byte[] body) {
-        return Arrays.equals(body, 0, Math.min(body.length, 3), BYTE_ORDER_MARK, 0, 3) ? 3 : 0;
     }
 
     private int decodeSequence(int first) {

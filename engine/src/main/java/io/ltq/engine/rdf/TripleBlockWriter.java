@@ -46,9 +46,7 @@ public final class TripleBlockWriter {
      */
     public byte @Nullable [] writeBlock(SourceDocument document, PredicateSet keptPredicates) {
         byte[] body = document.body();
-        if (body.length > MAX_BODY_BYTES
-                || keptPredicates.getPredicates().size() > TripleBlock.MAX_PREDICATE_COUNT
-                || JsonLdParser.startsWithRemoteContext(body)) {
+        if (!isWithinLimits(body.length, keptPredicates) || JsonLdParser.startsWithRemoteContext(body)) {
             return null;
         }
         if (body.length < MIN_MEMOIZED_BODY_BYTES) {
@@ -67,7 +65,31 @@ public final class TripleBlockWriter {
         return memo.block();
     }
 
+    /**
+     * As {@link #writeBlock(SourceDocument, PredicateSet)} for the body {@code bytes[start, end)}, which it does not copy.
+     * Also returns null unless the body is Turtle or a related syntax in UTF-8.
+     */
+    public byte @Nullable [] writeBlock(
+            String url, String contentType, byte[] bytes, int start, int end, PredicateSet keptPredicates) {
+        startBlock(keptPredicates);
+        return isWithinLimits(end - start, keptPredicates)
+                        && scanner.tryScanRange(url, contentType, bytes, start, end, triples)
+                ? encodeTriples(end - start)
+                : null;
+    }
+
+    private static boolean isWithinLimits(int bodyLength, PredicateSet keptPredicates) {
+        return bodyLength <= MAX_BODY_BYTES && keptPredicates.getPredicates().size() <= TripleBlock.MAX_PREDICATE_COUNT;
+    }
+
     private byte @Nullable [] parseToBlock(SourceDocument document, PredicateSet keptPredicates) {
+        startBlock(keptPredicates);
+        return scanner.scanDocument(document, contexts, ParseBudget.EVENT_LOOP, triples) instanceof ParseResult.Parsed
+                ? encodeTriples(document.body().length)
+                : null;
+    }
+
+    private void startBlock(PredicateSet keptPredicates) {
         if (!keptPredicates.equals(predicates)) {
             predicates = keptPredicates;
             scanner.clearPredicateCache();
@@ -75,13 +97,11 @@ public final class TripleBlockWriter {
         termBytes.truncateTo(0);
         termBounds.size(1);
         triples.clear();
-        return scanner.scanDocument(document, contexts, ParseBudget.EVENT_LOOP, triples) instanceof ParseResult.Parsed
-                ? encodeTriples(
-                        scanner.getEncodedUrl(), Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * document.body().length))
-                : null;
     }
 
-    private byte @Nullable [] encodeTriples(byte[] url, int maxBlockBytes) {
+    private byte @Nullable [] encodeTriples(int bodyLength) {
+        byte[] url = scanner.getEncodedUrl();
+        int maxBlockBytes = Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * bodyLength);
         block.truncateTo(0);
         int subject = TermDictionary.NONE;
         for (int index = 0; index < triples.size() && block.getSize() <= maxBlockBytes; index += 3) {

@@ -49,9 +49,9 @@ public final class TripleCollector {
         }
     }
 
-    void startDocument(SourceDocument document, ParseBudget documentBudget, IntArrayList output) {
+    void startDocument(String url, int bodyLength, ParseBudget documentBudget, IntArrayList output) {
         triples = output;
-        encodedUrl = document.url().getBytes(UTF_8);
+        encodedUrl = url.getBytes(UTF_8);
         budget = documentBudget;
         blankNodeScope = null;
         tripleCount = 0;
@@ -59,7 +59,7 @@ public final class TripleCollector {
         workLimit = MIN_WORK_LIMIT;
         nextCheckWork = WORK_PER_CHECK;
         reservedBytes = 0;
-        addInput(document.body().length);
+        addInput(bodyLength);
     }
 
     /** Raises the work limit for {@code byteCount} bytes of input: the body, or a remote context. */

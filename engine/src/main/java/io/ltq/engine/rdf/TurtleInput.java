@@ -20,12 +20,12 @@ final class TurtleInput extends TextInput {
     int peekToken() {
         byte[] bytes = getArray();
         int index = getPosition();
-        while (index < bytes.length) {
+        while (index < getEnd()) {
             int character = bytes[index] & 0xFF;
             if (character == ' ' || character == '\n' || character == '\t' || character == '\r') {
                 index++;
             } else if (character == '#') {
-                while (index < bytes.length && bytes[index] != '\n' && bytes[index] != '\r') {
+                while (index < getEnd() && bytes[index] != '\n' && bytes[index] != '\r') {
                     index++;
                 }
             } else {

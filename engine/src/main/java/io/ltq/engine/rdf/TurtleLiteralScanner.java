@@ -98,7 +98,8 @@ final class TurtleLiteralScanner {
 
     /** Consumes printable ASCII other than {@code quote} and the backslash, and returns the byte after it. */
     private int skipPlainText(int quote) {
-        input.setPosition(ByteSearch.findPlainTextEnd(input.getArray(), input.getPosition(), quote));
+        int textEnd = ByteSearch.findPlainTextEnd(input.getArray(), input.getPosition(), quote);
+        input.setPosition(Math.min(textEnd, input.getEnd()));
         return input.peekByte();
     }
 

@@ -91,7 +91,7 @@ final class TurtleNameScanner {
         int index = start;
         boolean mayHaveDotSegment = false;
         for (byte previous = '/';
-                index < bytes.length && TurtleCharacters.isAsciiIriByte(bytes[index]);
+                index < input.getEnd() && TurtleCharacters.isAsciiIriByte(bytes[index]);
                 previous = bytes[index++]) {
             mayHaveDotSegment |= ((previous << 8) | bytes[index]) == (('/' << 8) | '.');
         }
@@ -187,7 +187,7 @@ final class TurtleNameScanner {
         int start = input.getPosition();
         while (true) {
             int index = input.getPosition();
-            while (index < bytes.length && TurtleCharacters.isAsciiNameByte(bytes[index])) {
+            while (index < input.getEnd() && TurtleCharacters.isAsciiNameByte(bytes[index])) {
                 index++;
             }
             input.setPosition(index);

@@ -49,15 +49,16 @@ final class TurtleParser {
         predicates.clearEntries();
     }
 
-    void parseBody(byte[] body, RdfSyntax bodySyntax) {
+    /** Parses {@code bytes[start, end)}. The other bytes of the array do not affect the result. */
+    void parseBody(byte[] bytes, int start, int end, RdfSyntax bodySyntax) {
         syntax = bodySyntax;
-        input.resetTo(body);
+        input.resetTo(bytes, start, end);
         names.startDocument(new BaseIri(collector.getEncodedUrl()));
         terms.truncateTo(0);
         anonymousNodeCount = 0;
         nestingDepth = 0;
-        int previousEnd = prologues.startDocument(body);
-        if (previousEnd == 0) {
+        int previousEnd = prologues.startDocument(bytes, start, end);
+        if (previousEnd == start) {
             prefixes.clearDeclarations();
             predicates.clearEntries();
         } else {
@@ -67,7 +68,7 @@ final class TurtleParser {
             parseStatement(previousEnd);
             popTerm(0);
         }
-        prologues.finishDocument(body);
+        prologues.finishDocument(bytes, start);
     }
 
     private void parseStatement(int previousEnd) {
@@ -184,7 +185,7 @@ final class TurtleParser {
         input.peekToken();
         int start = input.getPosition();
         int separatorIndex = skipper.findSeparator(input.getArray(), start);
-        if (separatorIndex < 0) {
+        if (separatorIndex < 0 || separatorIndex >= input.getEnd()) {
             return false;
         }
         input.setPosition(separatorIndex);

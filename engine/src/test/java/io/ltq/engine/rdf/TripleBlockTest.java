@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,33 @@ class TripleBlockTest {
             }
         }
         assertThat(tripleCount).isGreaterThan(10_000);
+    }
+
+    /** A cut document is followed by its own rest, which is the text most likely to be read by mistake. */
+    @Test
+    void readsNothingOutsideRange() {
+        TripleBlockWriter referenceWriter = new TripleBlockWriter();
+        int blockCount = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            String text = (seed % 5 == 0 ? "\uFEFF" : "") + TurtleFuzzTest.generateDocument(new Random(seed), true);
+            IntArrayList triples = parseBody(createTurtle(URL, text), PredicateFilter.ALL);
+            PredicateSet predicates = PredicateFilter.of(
+                            dictionary,
+                            IntArrayList.toList(
+                                    IntStream.range(0, triples.size() / 3).map(index -> triples.getInt(3 * index + 1))))
+                    .getPredicates();
+            byte[] bytes = text.repeat(3).getBytes(UTF_8);
+            int start = bytes.length / 3;
+            for (int end = 2 * start; end >= start; end--) {
+                SourceDocument copy = new SourceDocument(URL, "text/turtle", Arrays.copyOfRange(bytes, start, end));
+                byte[] expected = referenceWriter.writeBlock(copy, predicates);
+                assertThat(writer.writeBlock(URL, "text/turtle", bytes, start, end, predicates))
+                        .as("seed %d, length %d", seed, end - start)
+                        .isEqualTo(expected);
+                blockCount += expected != null && expected.length > 0 ? 1 : 0;
+            }
+        }
+        assertThat(blockCount).isGreaterThan(1000);
     }
 
     @Test

@@ -81,6 +81,12 @@ public record PodResponse(
         return entityTag.toString();
     }
 
+    /** Returns this response, whose result is a document, with {@code body} as the pod's body. */
+    public PodResponse withBody(byte[] body) {
+        FetchResult document = ((FetchResult.Fetched) result).withBody(body, null);
+        return new PodResponse(document, scope, rules, status, entityTag, directives, sentAtNanos, transferredAtNanos);
+    }
+
     /** Returns the total length of what this response retains of its header fields. */
     int getFieldBytes() {
         int targetLength = result instanceof FetchResult.Redirected redirected

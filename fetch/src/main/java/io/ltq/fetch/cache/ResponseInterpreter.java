@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.ContextLinks;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
@@ -41,6 +42,14 @@ public final class ResponseInterpreter {
     public record SentRequest(
             DocumentUrl url, OriginRules rules, CredentialScope scope, long sentAtNanos, long sentAtMillis) {}
 
+    /** The components of a {@link FetchResult.Fetched} that come from the body. */
+    public record Content(
+            byte[] bytes, byte[] sha256, @Nullable PredicateSet projection) {
+        public static Content of(Body body) {
+            return new Content(body.toByteArray(), body.sha256(), null);
+        }
+    }
+
     private record Metadata(
             int status,
             String contentType,
@@ -68,10 +77,10 @@ public final class ResponseInterpreter {
     }
 
     /** Interprets a response for which {@link #hasRdfBody} holds. */
-    public PodResponse interpretDocument(SentRequest request, ResponseHead head, Body body) {
+    public PodResponse interpretDocument(SentRequest request, ResponseHead head, Content content) {
         return createDocument(
                 request,
-                body,
+                content,
                 new Metadata(
                         head.getStatus(),
                         addContextLinks(getContentType(head), request.url(), head),
@@ -92,7 +101,7 @@ public final class ResponseInterpreter {
                     entityTag == null ? revalidated.entityTag() : entityTag,
                     revalidated.directives().fields().mergeWith(fields),
                     revalidated.transferredAtNanos());
-            return createDocument(request, new Body(stored.body(), stored.sha256()), metadata);
+            return createDocument(request, new Content(stored.body(), stored.sha256(), null), metadata);
         }
         FetchResult result = switch (status) {
             case 200, 203, 204 -> {
@@ -143,20 +152,22 @@ public final class ResponseInterpreter {
         }
     }
 
-    private PodResponse createDocument(SentRequest request, Body body, Metadata metadata) {
+    private PodResponse createDocument(SentRequest request, Content content, Metadata metadata) {
         CacheDirectives directives = getDirectives(metadata.fields());
         boolean shared = PodResponse.canStandIn(request.scope(), request.rules(), metadata.status(), directives)
                 && directives.lifetimeSeconds() > 0;
         long ageOriginNanos =
                 PodResponse.getAgeOriginNanos(directives, request.sentAtNanos(), metadata.transferredAtNanos());
         FetchResult result = new FetchResult.Fetched(
-                body.bytes(),
+                content.bytes(),
                 metadata.contentType(),
-                body.sha256(),
+                content.sha256(),
                 request.scope().isAnonymous() ? Access.ANONYMOUS : Access.CREDENTIALED,
                 request.sentAtMillis(),
                 ageOriginNanos,
-                shared ? request.sentAtNanos() - ageOriginNanos + SECONDS.toNanos(directives.lifetimeSeconds()) : 0);
+                shared ? request.sentAtNanos() - ageOriginNanos + SECONDS.toNanos(directives.lifetimeSeconds()) : 0,
+                content.projection(),
+                false);
         return new PodResponse(
                 result,
                 request.scope(),
@@ -214,7 +225,7 @@ public final class ResponseInterpreter {
     }
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
-    private String getContentType(ResponseHead head) {
+    public String getContentType(ResponseHead head) {
         CharSequence value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
         if (AsciiString.contentEquals(value, lastRdfContentType)) {
             return lastRdfContentType;

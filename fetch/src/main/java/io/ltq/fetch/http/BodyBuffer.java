@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class BodyBuffer {
             new Failure(Failure.Kind.REFUSED, "Too many unfinished responses fill the node's buffers");
 
     /** The capacity that needs no reservation, and the most that a Content-Length field alone can allocate. */
-    private static final int SMALL_BODY_BYTES = 16 * 1024;
+    static final int SMALL_BODY_BYTES = 16 * 1024;
 
     private static final int UNKNOWN_LENGTH_CAPACITY = 2048;
     private static final int WINDOW_GROWTH_FACTOR = 4;
@@ -23,7 +24,7 @@ final class BodyBuffer {
     private final ClientResources resources;
     private final String user;
     private final int contentLength;
-    private byte[] bytes;
+    private byte[] bytes = ByteArrays.EMPTY_ARRAY;
     private int length;
     private int windowBytes = INITIAL_WINDOW_BYTES;
     private int reservedWindowBytes;
@@ -35,7 +36,6 @@ final class BodyBuffer {
         this.user = user;
         this.resources = resources;
         this.contentLength = contentLength;
-        bytes = new byte[contentLength < 0 ? UNKNOWN_LENGTH_CAPACITY : Math.min(contentLength, SMALL_BODY_BYTES)];
     }
 
     /** Copies {@code count} bytes of {@code source}; returns the limit that forbids it, if any. */
@@ -101,7 +101,7 @@ final class BodyBuffer {
     /** Frees the array and all reservations. Afterwards this buffer only reserves a window for {@link #adoptWindow}. */
     void discardContent() {
         releaseReservation();
-        bytes = new byte[0];
+        bytes = ByteArrays.EMPTY_ARRAY;
         length = 0;
     }
 
@@ -124,10 +124,16 @@ final class BodyBuffer {
         return increment;
     }
 
-    private boolean tryGrowArray(int requiredLength) {
+    private long getNextCapacity() {
+        if (bytes.length == 0) {
+            return contentLength < 0 ? UNKNOWN_LENGTH_CAPACITY : Math.min(contentLength, SMALL_BODY_BYTES);
+        }
         // Skips the last doubling, which would copy a body just above a power of two almost twice.
-        long grownLength = getMaxLength() <= 4L * bytes.length ? getMaxLength() : 2L * bytes.length;
-        int capacity = (int) Math.max(requiredLength, Math.min(grownLength, windowBytes));
+        return getMaxLength() <= 4L * bytes.length ? getMaxLength() : 2L * bytes.length;
+    }
+
+    private boolean tryGrowArray(int requiredLength) {
+        int capacity = (int) Math.max(requiredLength, Math.min(getNextCapacity(), windowBytes));
         int shortfallBytes = capacity - reservedWindowBytes - reservedArrivalBytes;
         if (capacity > SMALL_BODY_BYTES && shortfallBytes > 0 && !exempt) {
             if (!resources.bodyBudget.tryReserveArrived(shortfallBytes)) {

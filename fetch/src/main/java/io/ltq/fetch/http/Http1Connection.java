@@ -101,9 +101,9 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
     }
 
     @Override
-    public void onContent(byte[] bytes, int start, int count) {
+    public void onContent(byte[] bytes, int start, int count, boolean isLast) {
         if (transfer != null) {
-            transfer.receiveContent(bytes, start, count);
+            transfer.receiveContent(bytes, start, count, isLast);
         }
     }
 

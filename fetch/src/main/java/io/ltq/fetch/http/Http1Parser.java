@@ -13,7 +13,8 @@ final class Http1Parser extends ResponseParser {
     interface Listener {
         void onHead(ResponseHead head);
 
-        void onContent(byte[] bytes, int start, int count);
+        /** {@code isLast} is true only if {@link #onEnd} is the next call, within the same read. */
+        void onContent(byte[] bytes, int start, int count, boolean isLast);
 
         /** {@code reusable} is whether the connection may carry another request. */
         void onEnd(boolean reusable);
@@ -96,7 +97,7 @@ final class Http1Parser extends ResponseParser {
 
     private int parseContent(byte[] bytes, int start, int end) {
         int count = state == State.BODY_UNTIL_CLOSE ? end - start : Math.min(end - start, remainingBytes);
-        listener.onContent(bytes, start, count);
+        listener.onContent(bytes, start, count, state == State.BODY_WITH_LENGTH && count == remainingBytes);
         remainingBytes -= count;
         if (remainingBytes == 0 && state == State.BODY_WITH_LENGTH) {
             endResponse();

@@ -224,7 +224,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                     new Failure(Failure.Kind.PROTOCOL_ERROR, "The response has DATA before a valid status"));
             return;
         }
-        transfer.receiveContent(bytes, start, count);
+        transfer.receiveContent(bytes, start, count, endOfStream);
         if (endOfStream) {
             endStream(transfer);
         } else if (paddingBytes > 0 && !transfer.isReceived()) {

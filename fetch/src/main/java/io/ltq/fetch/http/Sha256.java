@@ -10,7 +10,13 @@ public final class Sha256 {
     private Sha256() {}
 
     public static byte[] computeHash(byte[] bytes) {
-        return DIGEST.get().digest(bytes);
+        return computeHash(bytes, 0, bytes.length);
+    }
+
+    static byte[] computeHash(byte[] bytes, int start, int end) {
+        MessageDigest digest = DIGEST.get();
+        digest.update(bytes, start, end - start);
+        return digest.digest();
     }
 
     private static MessageDigest createDigest() {

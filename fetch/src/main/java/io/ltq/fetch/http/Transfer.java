@@ -33,6 +33,7 @@ final class Transfer extends SentRequest {
     final int streamId;
     private @Nullable ResponseHead head;
     private @Nullable BodyBuffer buffer;
+    private @Nullable Body borrowedBody;
     private int contentLength = -1;
     private long receivedBytes;
 
@@ -69,7 +70,13 @@ final class Transfer extends SentRequest {
         }
     }
 
-    void receiveContent(byte[] source, int start, int count) {
+    /** {@code isLast} promises that {@link #receiveEnd} follows before {@code source} changes. */
+    void receiveContent(byte[] source, int start, int count, boolean isLast) {
+        if (isLast && receivedBytes == 0 && canBorrowBody(count)) {
+            receivedBytes = count;
+            borrowedBody = Body.borrowRange(source, start, start + count);
+            return;
+        }
         if (receivedBytes % PROGRESS_BYTES + count >= PROGRESS_BYTES) {
             recordProgress();
         }
@@ -87,7 +94,7 @@ final class Transfer extends SentRequest {
             abortTransfer(failure);
         } else if (tryAdoptWindow(buffer)) {
             receivedBytes -= count;
-            receiveContent(source, start, count);
+            receiveContent(source, start, count, isLast);
         } else {
             deferRetry(buffer);
         }
@@ -151,6 +158,9 @@ final class Transfer extends SentRequest {
         ended = true;
         if (buffer == null) {
             exchange.onComplete(null);
+        } else if (borrowedBody != null) {
+            releaseBuffer();
+            exchange.onComplete(borrowedBody);
         } else {
             decodeBody(buffer, head.getField(Field.CONTENT_ENCODING));
         }
@@ -201,6 +211,13 @@ final class Transfer extends SentRequest {
         }
     }
 
+    private boolean canBorrowBody(int length) {
+        return buffer != null
+                && head != null
+                && head.getField(Field.CONTENT_ENCODING) == null
+                && length <= Math.min(BodyBuffer.SMALL_BODY_BYTES, connection.client.resources.getMaxDocumentBytes());
+    }
+
     private void discardBody() {
         cancelExchange();
         exchange.onComplete(null);
@@ -238,6 +255,10 @@ final class Transfer extends SentRequest {
     private void endWithoutBody() {
         ended = true;
         boundArrivalIfEnded();
+        releaseBuffer();
+    }
+
+    private void releaseBuffer() {
         if (buffer != null) {
             buffer.releaseReservation();
             buffer = null;

@@ -184,6 +184,13 @@ final class PodRequest {
         }
     }
 
+    /** Returns the waiter of this request if no other waiter of the pod can receive its response. */
+    @Nullable
+    Waiter findSoleWaiter() {
+        boolean isSoleRequest = equals(pod.findFirstRequest(url)) && pod.findNextRequest(this) == null;
+        return isSoleRequest && firstWaiter != null && firstWaiter.next == null ? firstWaiter : null;
+    }
+
     boolean hasWaiters() {
         return firstWaiter != null;
     }

@@ -71,7 +71,7 @@ public final class PodScheduler {
                 permits,
                 new WriteGate(host, permits, clock, counters, wheel, discovery, outcomes),
                 stragglers,
-                new ResponseHandler(counters, retries, discovery, coalescer));
+                new ResponseHandler(counters, retries, discovery, coalescer, outcomes));
         dispatcher = new RequestDispatcher(host, authority, clock, wheel, outcomes, handlers);
     }
 

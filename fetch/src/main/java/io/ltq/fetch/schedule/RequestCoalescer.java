@@ -17,6 +17,7 @@ import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.cache.UrlHistory.Visibility;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.http.Body;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.PodRequest.State;
 import org.jspecify.annotations.Nullable;
@@ -139,9 +140,14 @@ final class RequestCoalescer {
 
     /** Ends {@code request}, and serves every waiter for its URL that may use {@code response}. */
     void publishResponse(PodRequest request, PodResponse response) {
+        publishResponse(request, response, null);
+    }
+
+    /** {@code podBody} is present if {@code response} has only its projection for {@link PodRequest#findSoleWaiter}. */
+    void publishResponse(PodRequest request, PodResponse response, @Nullable Body podBody) {
         boolean conclusive = !(response.result() instanceof FetchResult.Missed);
         if (conclusive) {
-            updateCache(request, response);
+            updateCache(request, response, podBody);
         }
         history.recordResponse(request.url, response);
         for (Waiter waiter = request.endRequest(), next; waiter != null; waiter = next) {
@@ -256,7 +262,7 @@ final class RequestCoalescer {
         pod.contendedUntilNanos = clock.getNanos() + MILLISECONDS.toNanos(UrlHistory.REPETITION_WINDOW_MS);
     }
 
-    private void updateCache(PodRequest request, PodResponse response) {
+    private void updateCache(PodRequest request, PodResponse response, @Nullable Body podBody) {
         boolean keptFresh = request.keepsFresh
                 && response.canStandIn()
                 && response.directives().lifetimeSeconds() > 0;
@@ -265,7 +271,7 @@ final class RequestCoalescer {
                         || (response.canStandIn() && request.pod.hasBacklog())
                         || history.predictsReuse(request.url, response)
                         || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND)) {
-            cache.storeResponse(request.url, response);
+            cache.storeResponse(request.url, podBody == null ? response : response.withBody(podBody.toByteArray()));
         } else if (request.replacesStored) {
             cache.removeResponse(request.url, request.scope);
         }

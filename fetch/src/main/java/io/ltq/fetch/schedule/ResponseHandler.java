@@ -6,6 +6,7 @@ import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.cache.ResponseInterpreter;
+import io.ltq.fetch.cache.ResponseInterpreter.Content;
 import io.ltq.fetch.cache.ResponseInterpreter.SentRequest;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Failure;
@@ -19,13 +20,19 @@ final class ResponseHandler {
     private final RetryPolicy retries;
     private final StorageDiscovery discovery;
     private final RequestCoalescer coalescer;
+    private final WaiterOutcomes outcomes;
 
     ResponseHandler(
-            FetchCounters counters, RetryPolicy retries, StorageDiscovery discovery, RequestCoalescer coalescer) {
+            FetchCounters counters,
+            RetryPolicy retries,
+            StorageDiscovery discovery,
+            RequestCoalescer coalescer,
+            WaiterOutcomes outcomes) {
         this.counters = counters;
         this.retries = retries;
         this.discovery = discovery;
         this.coalescer = coalescer;
+        this.outcomes = outcomes;
     }
 
     void prefetchHints(DocumentUrl url, Prefetcher prefetcher) {
@@ -51,10 +58,15 @@ final class ResponseHandler {
         return false;
     }
 
+    /** A borrowed body is parsed in place if one waiter reads it, and is then copied only for the cache. */
     void acceptDocument(PodExchange exchange, ResponseHead head, Body body) {
-        counters.addCount(FetchCounter.BODY_BYTES, body.bytes().length);
-        coalescer.publishResponse(
-                exchange.request, interpreter.interpretDocument(describeRequest(exchange), head, body));
+        counters.addCount(FetchCounter.BODY_BYTES, body.end() - body.start());
+        Waiter reader = body.isBorrowed() ? exchange.request.findSoleWaiter() : null;
+        Content projected =
+                reader == null ? null : outcomes.projectBody(reader, interpreter.getContentType(head), body);
+        PodResponse response = interpreter.interpretDocument(
+                describeRequest(exchange), head, projected == null ? Content.of(body) : projected);
+        coalescer.publishResponse(exchange.request, response, projected == null ? null : body);
     }
 
     void acceptFailure(PodRequest request, Failure failure, boolean isAuthorized) {

@@ -9,6 +9,8 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.cache.ResponseInterpreter.Content;
+import io.ltq.fetch.http.Body;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +86,17 @@ final class WaiterOutcomes {
             lastProjected = projected;
         }
         return projected;
+    }
+
+    /** As {@link #projectDocument}, without a copy of {@code body}. Returns null if that is not possible. */
+    @Nullable
+    Content projectBody(Waiter waiter, String contentType, Body body) {
+        PredicateSet predicates = waiter.getPredicates();
+        byte[] block = predicates == null
+                ? null
+                : blockWriter.writeBlock(
+                        waiter.url.text(), contentType, body.array(), body.start(), body.end(), predicates);
+        return block == null ? null : new Content(block, body.sha256(), predicates);
     }
 
     /** Ends a waiter without a result. */

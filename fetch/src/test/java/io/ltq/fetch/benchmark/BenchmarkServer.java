@@ -43,8 +43,14 @@ public final class BenchmarkServer {
     private static final int ORIGIN_COUNT = 64;
     private static final int STALLED_PERCENT = 5;
 
+    /** 1,000 bytes, of which the benchmark's sessions keep two triples. */
+    private static final String TURTLE = "%-1000s".formatted("""
+            @prefix ex: <urn:example:> .
+            <#it> ex:kept <../profile/card#me>, <../posts/1#it>; ex:date "2026-01-01"; ex:text "%s" .
+            """.formatted("word ".repeat(170)));
+
     private static final ByteBuf BODY =
-            Unpooled.unreleasableBuffer(Unpooled.directBuffer().writeZero(1000));
+            Unpooled.unreleasableBuffer(Unpooled.directBuffer().writeBytes(TURTLE.getBytes(US_ASCII)));
     private static final ThreadLocal<DelayedResponses> RESPONSES = ThreadLocal.withInitial(DelayedResponses::new);
 
     private BenchmarkServer() {}

@@ -1,5 +1,6 @@
 package io.ltq.fetch.benchmark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +10,7 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.ltq.api.PodCredential;
+import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
@@ -51,6 +53,7 @@ public final class FetchBenchmark {
     private static final int ORIGIN_COUNT = Integer.getInteger("originCount", 8);
     private static final int PODS_PER_VISIBILITY = 16_500;
     private static final int VISITS_PER_POD = 100;
+    private static final PredicateSet PREDICATES = PredicateSet.of(List.of("urn:example:kept".getBytes(UTF_8)));
 
     private final LongAdder readCount = new LongAdder();
     private final Map<FetchResult, Integer> missedCounts = new ConcurrentHashMap<>();
@@ -110,8 +113,8 @@ public final class FetchBenchmark {
                             token, new ECKeyGenerator(Curve.P_256).generate().toJSONObject())
                     : new PodCredential.Bearer(token);
             sessions.add(fetcher.openSession(
-                    new FetchContext(
-                            token.substring(0, 36), credential, System.nanoTime(), System.nanoTime(), 3000, 60),
+                    new FetchContext(token.substring(0, 36), credential, System.nanoTime(), System.nanoTime(), 3000, 60)
+                            .withPredicates(PREDICATES),
                     this::recordResult));
         }
         return sessions;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.cache.ResponseInterpreter.Content;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.ResponseHead;
@@ -81,7 +82,7 @@ class ResponseCacheTest implements TimeSource {
         ResponseInterpreter.SentRequest request =
                 new ResponseInterpreter.SentRequest(url, RULES, CredentialScope.ANONYMOUS, 11, 13);
         PodResponse response = status == 200
-                ? new ResponseInterpreter().interpretDocument(request, head, Body.of(new byte[] {1, 2}))
+                ? new ResponseInterpreter().interpretDocument(request, head, Content.of(Body.of(new byte[] {1, 2})))
                 : new ResponseInterpreter().interpretHead(request, head, null);
 
         cache.storeResponse(url, response);
@@ -115,6 +116,6 @@ class ResponseCacheTest implements TimeSource {
         target.storeResponse(
                 url,
                 new ResponseInterpreter()
-                        .interpretDocument(request, new ResponseHead(200), Body.of(new byte[byteCount])));
+                        .interpretDocument(request, new ResponseHead(200), Content.of(Body.of(new byte[byteCount]))));
     }
 }

@@ -40,7 +40,7 @@ class Http1ParserFuzzTest {
         }
 
         @Override
-        public void onContent(byte[] bytes, int start, int count) {
+        public void onContent(byte[] bytes, int start, int count, boolean isLast) {
             body.append(new String(bytes, start, count, ISO_8859_1));
         }
 
