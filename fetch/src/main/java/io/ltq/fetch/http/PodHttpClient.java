@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
 import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import io.ltq.fetch.http.congestion.CongestionDetector;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -153,8 +153,7 @@ public final class PodHttpClient implements AutoCloseable {
 
     /** Writes the path and query of {@code url}. */
     static void writeTarget(DocumentUrl url, ByteBuf output) {
-        byte[] text = url.text().getBytes(ISO_8859_1);
-        output.writeBytes(text, url.pathStart(), text.length - url.pathStart());
+        ByteBufUtil.writeUtf8(output, url.text(), url.pathStart(), url.text().length());
     }
 
     boolean isClosed() {

@@ -2,12 +2,15 @@ package io.ltq.fetch.pod;
 
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
+import io.netty.util.AsciiString;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
@@ -21,7 +24,10 @@ public final class PodLocator {
     private final OriginSet bearerOrigins;
     private final OriginSet uniformOrigins;
     private final OriginSet http2Origins;
-    private final Map<String, NamedOrigin> namedOrigins = new HashMap<>();
+
+    /** The key is an origin or any URL of it. */
+    private final Map<String, NamedOrigin> namedOrigins = new Object2ObjectOpenCustomHashMap<>(new OriginEquivalence());
+
     private final List<UrlPattern> wildcardHostPatterns;
     private final int maxPatternDepth;
 
@@ -75,30 +81,58 @@ public final class PodLocator {
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
     public int getShard(String iri) {
         DocumentUrl url = DocumentUrl.parse(iri);
-        return url == null ? 0 : locatePod(url).shard();
+        if (url == null) {
+            return 0;
+        }
+        // Executors call this for every URL, so the usual case creates no pod key.
+        NamedOrigin named = namedOrigins.get(url.text());
+        int keyEnd = named != null && hasPlainPod(url)
+                ? findKeyEnd(url.text(), url.pathStart(), named.rules().origin(), named)
+                : -1;
+        if (named == null || keyEnd < 0) {
+            return locatePod(url).shard();
+        }
+        int keyHash = 0;
+        for (int index = 0; index < keyEnd; index++) {
+            keyHash = 31 * keyHash + AsciiString.toLowerCase(url.text().charAt(index));
+        }
+        return computeShard(keyHash, named.index());
     }
 
     public PodLocation locatePod(DocumentUrl url) {
-        String origin = url.getOrigin();
-        NamedOrigin named = namedOrigins.get(origin);
-        OriginRules rules = named == null ? createRules(origin, false) : named.rules();
+        NamedOrigin named = namedOrigins.get(url.text());
+        OriginRules rules = named == null ? createRules(url.getOrigin(), false) : named.rules();
         int originIndex = named == null ? -1 : named.index();
-        // Only the part of the path that a pattern matches must be in identity form, and nearly always is.
-        String text =
-                PathIdentity.isPlain(url.text(), url.pathStart(), maxPatternDepth) ? url.text() : toIdentityForm(url);
-        for (UrlPattern pattern : named == null ? wildcardHostPatterns : named.patterns()) {
-            int end = pattern.matchPath(text, url.pathStart());
-            if (end >= 0 && (named != null || pattern.matchesOrigin(origin))) {
-                String podKey = text.substring(0, end).toLowerCase(Locale.ROOT);
-                return new PodLocation(podKey, computeShard(podKey, originIndex), rules, true, originIndex);
+        String text = hasPlainPod(url) ? url.text() : toIdentityForm(url);
+        int keyEnd = findKeyEnd(text, url.pathStart(), rules.origin(), named);
+        if (keyEnd < 0) {
+            return new PodLocation(
+                    rules.origin(), computeShard(rules.origin().hashCode(), -1), rules, false, originIndex);
+        }
+        String podKey = text.substring(0, keyEnd).toLowerCase(Locale.ROOT);
+        return new PodLocation(podKey, computeShard(podKey.hashCode(), originIndex), rules, true, originIndex);
+    }
+
+    /** Only the part of the path that a pattern matches must be in identity form, and nearly always is. */
+    private boolean hasPlainPod(DocumentUrl url) {
+        return PathIdentity.isPlain(url.text(), url.pathStart(), maxPatternDepth);
+    }
+
+    /** Returns the end index in {@code text} of the first pattern that matches, or -1. */
+    private int findKeyEnd(String text, int pathStart, String origin, @Nullable NamedOrigin named) {
+        List<UrlPattern> patterns = named == null ? wildcardHostPatterns : named.patterns();
+        for (int index = 0; index < patterns.size(); index++) {
+            int end = patterns.get(index).matchPath(text, pathStart);
+            if (end >= 0 && (named != null || patterns.get(index).matchesOrigin(origin))) {
+                return end;
             }
         }
-        return new PodLocation(origin, computeShard(origin, -1), rules, false, originIndex);
+        return -1;
     }
 
     /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */
-    private int computeShard(String podKey, int originIndex) {
-        int hash = HashCommon.murmurHash3(podKey.hashCode()) & (HALF_SHARD_COUNT - 1);
+    private int computeShard(int podKeyHash, int originIndex) {
+        int hash = HashCommon.murmurHash3(podKeyHash) & (HALF_SHARD_COUNT - 1);
         return originIndex < 0
                 ? HALF_SHARD_COUNT + hash
                 : (int) (((long) originIndex * HALF_SHARD_COUNT + hash) / namedOrigins.size());

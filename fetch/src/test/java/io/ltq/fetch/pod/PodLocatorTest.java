@@ -82,7 +82,9 @@ class PodLocatorTest {
     })
     void mapsEverySpellingToItsPod(String iri, String expectedKey) {
         assertThat(locator.locatePod(DocumentUrl.parse(iri)).podKey()).isEqualTo(expectedKey);
-        assertThat(locator.getShard(iri)).isEqualTo(locator.getShard(expectedKey));
+        assertThat(locator.getShard(iri))
+                .isEqualTo(locator.getShard(expectedKey))
+                .isEqualTo(locator.locatePod(DocumentUrl.parse(iri)).shard());
     }
 
     @Test
