@@ -130,7 +130,7 @@ final class QueryRunner implements QueryState.Control {
         if (isStopped) {
             return;
         }
-        committer.publishDurableRows();
+        committer.removeCompletedAppends();
         if (committer.hasDurableRecord() && !acceptance.isDone()) {
             acceptance.complete(state);
         }

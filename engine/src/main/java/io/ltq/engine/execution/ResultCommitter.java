@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,15 +34,15 @@ final class ResultCommitter implements RowSink {
 
     private static final int UNKNOWN_COUNT = Integer.MAX_VALUE;
 
-    /** An outstanding append, after which the log has {@code rowCount} rows. */
-    private record Append(CompletableFuture<Void> future, int rowCount) {}
-
     private final QueryLog log;
     private final QueryState state;
     private final TermDictionary dictionary;
     private final long maxRowBytes;
     private final Runnable wakeUpAction;
-    private final Queue<Append> appends = new ArrayDeque<>();
+
+    /** Each completes once its record and all earlier ones are durable, and their rows published. */
+    private final Deque<CompletableFuture<Void>> appends = new ArrayDeque<>();
+
     private final BitSet supportingDocuments = new BitSet();
     private final IntArrayList unpinnedDocuments = new IntArrayList();
     private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
@@ -54,7 +55,7 @@ final class ResultCommitter implements RowSink {
 
     private boolean hasFailed;
 
-    /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append completes. */
+    /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append fails or one that the query waits for succeeds. */
     ResultCommitter(
             QueryLog log, QueryState state, TermDictionary dictionary, long maxRowBytes, Runnable wakeUpAction) {
         this.maxRowBytes = maxRowBytes;
@@ -140,17 +141,13 @@ final class ResultCommitter implements RowSink {
         }
         writer.writeEnding(ending);
         appendRecord(isFailure ? 0 : state.getRows().getSize());
+        appends.getLast().thenRun(wakeUpAction);
     }
 
-    /** Publishes the rows of the appends that have succeeded. */
-    void publishDurableRows() {
-        while (!hasFailed && !appends.isEmpty() && appends.element().future().isDone()) {
-            Append append = appends.remove();
-            hasFailed = append.future().isCompletedExceptionally();
-            if (!hasFailed) {
-                durableAppendCount++;
-                state.publishRowCount(append.rowCount());
-            }
+    void removeCompletedAppends() {
+        while (!hasFailed && !appends.isEmpty() && appends.element().isDone()) {
+            hasFailed = appends.remove().isCompletedExceptionally();
+            durableAppendCount += hasFailed ? 0 : 1;
         }
     }
 
@@ -183,14 +180,29 @@ final class ResultCommitter implements RowSink {
         }
     }
 
+    /** The log's thread publishes the first {@code rowCount} rows, which saves a slice per record. */
     private void appendRecord(int rowCount) {
-        CompletableFuture<Void> future;
-        try {
-            future = log.appendRecord(writer.takeRecord());
-        } catch (RuntimeException e) {
-            future = CompletableFuture.failedFuture(e);
+        CompletableFuture<Void> write = writeRecord();
+        CompletableFuture<Void> durable =
+                appends.isEmpty() ? write : appends.getLast().thenCompose(unused -> write);
+        CompletableFuture<Void> published = durable.thenRun(() -> state.publishRowCount(rowCount));
+        appends.add(published);
+        boolean isAwaited = !areRequiredDocumentsDurable();
+        published.whenComplete((unused, failure) -> {
+            if (isAwaited || failure != null) {
+                wakeUpAction.run();
+            }
+        });
+        if (!mayStartCommit()) {
+            appends.getFirst().thenRun(wakeUpAction);
         }
-        appends.add(new Append(future, rowCount));
-        future.whenComplete((result, exception) -> wakeUpAction.run());
+    }
+
+    private CompletableFuture<Void> writeRecord() {
+        try {
+            return log.appendRecord(writer.takeRecord());
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 }
