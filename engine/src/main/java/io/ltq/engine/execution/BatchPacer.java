@@ -15,11 +15,9 @@ final class BatchPacer {
     private static final int MIN_OPEN_REQUESTS = 64;
 
     private static final long MAX_BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MAX_COMMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long MAX_FOREGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final int AGE_PER_FOREGROUND_DELAY = 128;
     private static final int AGE_PER_BACKGROUND_DELAY = 24;
-    private static final int AGE_PER_COMMIT_DELAY = 48;
+    private static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int AGE_PER_TICK = 32;
 
     private final SliceScheduler scheduler;
     private final QueryTimings timings;
@@ -47,7 +45,7 @@ final class BatchPacer {
         paceBackground(mayPause);
     }
 
-    /** Every slice reads the foreground responses, also one that commits rows, so the two delays do not add up. */
+    /** Responses and commits wait for the same tick, so their delays do not add up. */
     private void paceForeground(boolean mayPause) {
         int openCount = traversal.getOpenForegroundRequestCount();
         // An unchanged count ends the pacing, so that requests to stalled pods do not keep the timer running.
@@ -55,7 +53,7 @@ final class BatchPacer {
         previousOpenForegroundCount = openCount;
         traversal.setForegroundWakeUpSuppressed(isPaced);
         if (isPaced) {
-            scheduler.wakeUpAt(computeDueTime(AGE_PER_FOREGROUND_DELAY, MAX_FOREGROUND_DELAY_NANOS));
+            scheduler.wakeUpAt(computeNextTick());
         }
     }
 
@@ -65,7 +63,8 @@ final class BatchPacer {
                 && !traversal.isBackgroundPaused()
                 && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS
                 && traversal.hasFinishedBackgroundBatch()) {
-            backgroundDueAtNanos = computeDueTime(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
+            backgroundDueAtNanos =
+                    timings.getNowNanos() + computeDelay(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
             traversal.setBackgroundPaused(true);
         }
         if (traversal.isBackgroundPaused()) {
@@ -79,7 +78,7 @@ final class BatchPacer {
             scheduler.wakeUpAt(commitDueAtNanos);
             return false;
         }
-        commitDueAtNanos = computeDueTime(AGE_PER_COMMIT_DELAY, MAX_COMMIT_DELAY_NANOS);
+        commitDueAtNanos = computeNextTick();
         return true;
     }
 
@@ -87,8 +86,14 @@ final class BatchPacer {
         return timings.getNowNanos() - atNanos >= 0;
     }
 
-    private long computeDueTime(int agePerDelay, long maxDelayNanos) {
+    /** Ticks are multiples of a power of two, so the queries of one thread share a wake-up and the code in its caches. */
+    private long computeNextTick() {
+        long periodNanos = Long.highestOneBit(Math.max(1, computeDelay(AGE_PER_TICK, MAX_TICK_NANOS)));
+        return (timings.getNowNanos() + periodNanos) & -periodNanos;
+    }
+
+    private long computeDelay(int agePerDelay, long maxDelayNanos) {
         long ageNanos = timings.getNowNanos() - timings.getStartedAtNanos();
-        return timings.getNowNanos() + Math.min(ageNanos / agePerDelay, maxDelayNanos);
+        return Math.min(ageNanos / agePerDelay, maxDelayNanos);
     }
 }

@@ -57,12 +57,46 @@ class BatchingTest {
         Set<Long> readCounts = new HashSet<>();
         for (long arrivedCount = 101; arrivedCount < 501; arrivedCount++) {
             long readCount = simulation.getEngine().getStatistics().getDocumentsRead();
-            assertThat(readCount).isGreaterThanOrEqualTo(arrivedCount - 10);
+            assertThat(readCount).isGreaterThanOrEqualTo(arrivedCount - 34);
             readCounts.add(readCount);
             scheduler.advanceMillis(1);
         }
 
-        assertThat(readCounts).hasSizeBetween(40, 41);
+        assertThat(readCounts).hasSizeBetween(12, 13);
+    }
+
+    @Test
+    void readsResponsesOfConcurrentQueriesOnTheSameTicks() {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", FRIEND_COUNT));
+        web.setGenerator(path -> SimulatedWeb.createTurtle(path.equals("0") ? "<0> :name 'Name' ." : ""));
+        web.setDelayMillis(path -> path.equals("me") ? 2_000 : Integer.parseInt(path));
+        for (int index = 0; index < 5; index++) {
+            simulation.startQuery(
+                    Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), simulation.createLog());
+        }
+
+        scheduler.advanceMillis(2_100 - scheduler.getElapsedMillis());
+        Set<Long> readCounts = new HashSet<>();
+        for (int millis = 0; millis < 400; millis++) {
+            readCounts.add(simulation.getEngine().getStatistics().getDocumentsRead());
+            scheduler.advanceMillis(1);
+        }
+
+        assertThat(readCounts).hasSizeBetween(12, 13);
+    }
+
+    @Test
+    void commitsPendingRowsOnceTheOldestOutstandingAppendCompletes() {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", 6));
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :name 'Name' ."));
+        web.setDelayMillis(path -> path.equals("me") ? 2_000 : path.equals("5") ? 2_900 : 100 * Integer.parseInt(path));
+        log.setLatencyMillis(1_000);
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log);
+
+        scheduler.runUntil(() -> query.getRowCount() == 5);
+
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(2_000 + 1_000 + 1_000);
     }
 
     @Test
