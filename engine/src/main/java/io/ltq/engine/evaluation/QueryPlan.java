@@ -13,6 +13,7 @@ import io.ltq.engine.rdf.TermDictionary;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 
 /** A parsed and planned SPARQL 1.1 query. It is immutable, and any thread may create evaluators from it. */
@@ -23,6 +24,7 @@ public final class QueryPlan {
     private final ResultPlan results;
     private final int slotCount;
     private final boolean isAuxiliary;
+    private final Map<Node, Node> termsByPlaceholder;
 
     QueryPlan(Query syntax) {
         this(syntax, false);
@@ -34,6 +36,15 @@ public final class QueryPlan {
         this.syntax = syntax;
         this.results = planner.planQuery();
         this.slotCount = planner.getSlotCount();
+        this.termsByPlaceholder = Map.of();
+    }
+
+    private QueryPlan(QueryPlan template, Map<Node, Node> termsByPlaceholder) {
+        this.isAuxiliary = template.isAuxiliary;
+        this.syntax = template.syntax;
+        this.results = template.results;
+        this.slotCount = template.slotCount;
+        this.termsByPlaceholder = Map.copyOf(termsByPlaceholder);
     }
 
     /**
@@ -58,6 +69,11 @@ public final class QueryPlan {
      */
     public static QueryPlan compileAuxiliary(String sparql) throws LtqException {
         return new QueryPlan(QueryParser.parseQuery(sparql), true);
+    }
+
+    /** Returns a plan whose triple patterns match the values of {@code termsByPlaceholder} where these have its keys. */
+    public QueryPlan bindPlaceholders(Map<Node, Node> termsByPlaceholder) {
+        return new QueryPlan(this, termsByPlaceholder);
     }
 
     /** Returns the syntax tree, which must not be modified. */
@@ -98,6 +114,7 @@ public final class QueryPlan {
 
     Evaluator createEvaluator(TermDictionary dictionary, long nowEpochMillis, RowSink sink, ProbeOrder probeOrder) {
         OperatorContext context = new OperatorContext(dictionary, nowEpochMillis, slotCount, probeOrder);
+        context.getDataset().bindPlaceholders(termsByPlaceholder);
         return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, isAuxiliary);
     }
 }

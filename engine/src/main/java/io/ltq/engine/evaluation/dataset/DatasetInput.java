@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class DatasetInput {
     private final IntColumn urlOfDocument;
     private final int[] row;
     private @Nullable Map<TableKey, RowTable> sharedTables;
+    private Map<Node, Node> termsByPlaceholder = Map.of();
     private boolean needsUrls;
     private long matchCount;
 
@@ -57,6 +59,11 @@ public final class DatasetInput {
     /** Lets equal patterns share a table from now on. The reports about single patterns are then not exact. */
     public void shareTables() {
         sharedTables = new HashMap<>();
+    }
+
+    /** Makes later patterns match the values of {@code terms} where they have its keys. */
+    public void bindPlaceholders(Map<Node, Node> terms) {
+        termsByPlaceholder = terms;
     }
 
     /** Returns a table that will receive the distinct solutions of {@code pattern}. */
@@ -76,8 +83,8 @@ public final class DatasetInput {
     private PatternTable addPatternTable(TriplePattern pattern, @Nullable DeferredTriples deferredTriples) {
         GraphScope graph = pattern.graph();
         needsUrls |= graph.slot() != GraphScope.MERGED || graph.documentUrls() != null;
-        PatternTable created =
-                new PatternTable(pattern, createUrlTest(graph.documentUrls()), deferredTriples, dictionary, registry);
+        PatternTable created = new PatternTable(
+                pattern, createUrlTest(graph.documentUrls()), deferredTriples, this::internConstant, registry);
         patternTables.add(created);
         int predicate = created.getSelector().predicate();
         PatternTable[] previous = tablesByPredicate.get(predicate);
@@ -141,6 +148,10 @@ public final class DatasetInput {
             }
         }
         return true;
+    }
+
+    private int internConstant(Node node) {
+        return dictionary.internNode(termsByPlaceholder.getOrDefault(node, node));
     }
 
     private IntPredicate createUrlTest(@Nullable Set<String> documentUrls) {

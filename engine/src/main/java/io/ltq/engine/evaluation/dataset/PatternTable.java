@@ -8,11 +8,12 @@ import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.StateRegistry;
 import io.ltq.engine.evaluation.state.SupportGraph;
-import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct solutions of one triple pattern. Each is supported by one document that supplied it. */
@@ -37,14 +38,14 @@ public final class PatternTable {
             TriplePattern pattern,
             IntPredicate includesUrl,
             @Nullable DeferredTriples deferredTriples,
-            TermDictionary dictionary,
+            ToIntFunction<Node> interner,
             StateRegistry registry) {
         this.deferredTriples = deferredTriples;
         this.pattern = pattern;
         this.table = new RowTable(pattern.getSlots(), registry);
         this.slots = pattern.slotOfPosition();
         this.constants = TriplePattern.listNodes(pattern.triple()).stream()
-                .mapToInt(node -> node.isVariable() ? NONE : dictionary.internNode(node))
+                .mapToInt(node -> node.isVariable() ? NONE : interner.applyAsInt(node))
                 .toArray();
         this.graphSlot = pattern.graph().slot();
         this.includesUrl = includesUrl;

@@ -32,6 +32,7 @@ public final class DemandCompiler {
     private static final String EVERY_LINK = "SELECT DISTINCT ?link WHERE { { ?link ?p ?o } UNION { ?s ?p ?link } }";
 
     private final SparqlWriter writer;
+    private final LinkPlanCompiler planCompiler = new LinkPlanCompiler();
     private final @Nullable LeaderQuery leaders;
     private final List<GuardWriter.GuardText> guards;
     private final String leaderHead;
@@ -46,7 +47,7 @@ public final class DemandCompiler {
         ScopeAnalysis analysis = new ScopeAnalysis(query, seedNodes, candidate == null ? null : candidate.key());
         List<Guard> built = GuardBuilder.buildGuards(analysis, seedNodes);
         writer = new SparqlWriter(query);
-        GuardWriter guardWriter = new GuardWriter(analysis.getTable(), writer);
+        GuardWriter guardWriter = new GuardWriter(analysis.getTable(), writer, planCompiler);
         requireShortText(built.stream().mapToLong(guardWriter::measureGuard).sum());
         guards = built.stream().map(guardWriter::formatGuard).toList();
         leaders = guards.stream().anyMatch(guard -> guard.key() != null) ? candidate : null;
@@ -123,20 +124,17 @@ public final class DemandCompiler {
     /** Repeated links are harmless, but the scheduler counts the rows that have a key. */
     private QueryPlan compileLinkPlan(Predicate<GuardWriter.GuardText> isIncluded) {
         String keyedUnion = formatUnion(isIncluded.and(guard -> guard.key() != null));
-        return compileText("SELECT ?link ?linkKey ?linkSource ?linkGuard { "
+        return planCompiler.compilePlan(writer.addPrologue("SELECT ?link ?linkKey ?linkSource ?linkGuard { "
                 + formatUnion(isIncluded.and(guard -> guard.key() == null))
-                + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + keyedUnion + " } }") + " }");
-    }
-
-    private QueryPlan compileText(String body) {
-        return QueryPlan.compileAuxiliary(writer.addPrologue(body));
+                + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + keyedUnion + " } }") + " }"));
     }
 
     private DemandRule.@Nullable TopK compileTopK() {
         if (leaders == null) {
             return null;
         }
-        QueryPlan plan = compileText(leaderHead + " LIMIT " + leaders.rowCount() + leaders.formatTail(writer));
+        QueryPlan plan = QueryPlan.compileAuxiliary(
+                writer.addPrologue(leaderHead + " LIMIT " + leaders.rowCount() + leaders.formatTail(writer)));
         int keyColumn = plan.getVariables().indexOf(leaders.key().getVarName());
         return new DemandRule.TopK(plan, keyColumn, leaders.isDescending(), leaders.rowCount());
     }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
@@ -19,7 +20,7 @@ final class GuardWriter {
     /**
      * A guard as text, without its threshold.
      *
-     * @param reducedLines an equivalent form that is cheaper to evaluate incrementally
+     * @param reducedLines an equivalent form for the {@link LinkPlanCompiler}, which is cheaper to evaluate incrementally
      * @param key the variable that the threshold restricts, or null
      * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
      * @param linkPredicate the predicate of a pattern whose subject is the link, or null
@@ -34,11 +35,14 @@ final class GuardWriter {
 
     private final ConditionTable table;
     private final SparqlWriter writer;
+    private final LinkPlanCompiler planCompiler;
     private final Map<Integer, String> textsById = new HashMap<>();
+    private final Map<Integer, String> planTextsById = new HashMap<>();
 
-    GuardWriter(ConditionTable table, SparqlWriter writer) {
+    GuardWriter(ConditionTable table, SparqlWriter writer, LinkPlanCompiler planCompiler) {
         this.table = table;
         this.writer = writer;
+        this.planCompiler = planCompiler;
     }
 
     /** Returns about the number of characters of {@code guard}. It writes each condition once, whatever its uses. */
@@ -63,16 +67,18 @@ final class GuardWriter {
         if (listing != null) {
             connected.clear(listing.linkPattern());
         }
-        List<String> listingLines = listing == null ? List.of() : formatListing(listing);
-        List<String> lines = new ArrayList<>(formatConditions(connected));
+        List<String> lines = new ArrayList<>(formatConditions(connected, this::formatCondition));
         List<String> reducedLines = formatReduced(guard, connected);
-        lines.addAll(listingLines);
-        reducedLines.addAll(listingLines);
+        if (listing != null) {
+            lines.addAll(formatListing(listing, this::formatCondition));
+            reducedLines.addAll(formatListing(listing, this::formatPlanCondition));
+        }
         while (!remaining.isEmpty()) {
             BitSet component = removeFirstComponent(remaining);
-            lines.add("FILTER EXISTS " + formatGroup(component));
+            lines.add("FILTER EXISTS " + formatGroup(component, this::formatCondition));
             // The variable is unbound there, so this has at most one row, and joins without storing the links.
-            reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " " + formatGroup(component) + " }");
+            reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " "
+                    + formatGroup(component, this::formatPlanCondition) + " }");
         }
         boolean isKeyListed = key != null && !guard.conditions().get(thresholdId);
         return new GuardText(guard.link(), lines, reducedLines, key, isKeyListed, findLinkPredicate(guard));
@@ -115,10 +121,13 @@ final class GuardWriter {
                         .filter(otherVariables::contains)
                         .map(Var::toString)
                         .sorted()
-                        .collect(Collectors.joining(" ", "{ SELECT DISTINCT ", " " + formatGroup(component) + " }")));
+                        .collect(Collectors.joining(
+                                " ",
+                                "{ SELECT DISTINCT ",
+                                " " + formatGroup(component, this::formatPlanCondition) + " }")));
             }
         }
-        lines.addAll(formatConditions(unreduced));
+        lines.addAll(formatConditions(unreduced, this::formatPlanCondition));
         return lines;
     }
 
@@ -150,49 +159,55 @@ final class GuardWriter {
     }
 
     /** A document is read as a whole, so these OPTIONALs are monotone in the set of documents. */
-    private List<String> formatListing(Guard.Listing listing) {
+    private List<String> formatListing(Guard.Listing listing, IntFunction<String> formatter) {
         List<String> lines = new ArrayList<>();
         BitSet properties = ConditionTable.selectIds(listing.conditions(), id -> !table.isFilter(id));
         List<Node> values = properties.stream()
                 .mapToObj(id -> ((Condition.Pattern) table.getCondition(id)).getObject())
                 .toList();
         lines.add(properties.stream()
-                .mapToObj(id -> " OPTIONAL { " + formatCondition(id) + " }")
+                .mapToObj(id -> " OPTIONAL { " + formatter.apply(id) + " }")
                 .collect(Collectors.joining(
                         "",
-                        "GRAPH " + VariableScope.LINK_SOURCE + " { " + formatCondition(listing.linkPattern()),
+                        "GRAPH " + VariableScope.LINK_SOURCE + " { " + formatter.apply(listing.linkPattern()),
                         " }")));
         listing.conditions().stream()
                 .filter(id -> table.getCondition(id) instanceof Condition.Filter)
                 .forEach(id -> lines.add(values.stream()
                         .filter(table.getVariables(id)::contains)
                         .map(value -> "!BOUND(" + value + ") || ")
-                        .collect(Collectors.joining("", "FILTER (", formatCondition(id) + ")"))));
+                        .collect(Collectors.joining("", "FILTER (", formatter.apply(id) + ")"))));
         return lines;
     }
 
-    private String formatGroup(BitSet ids) {
-        return "{ " + String.join(" ", formatConditions(ids)) + " }";
+    private String formatGroup(BitSet ids, IntFunction<String> formatter) {
+        return "{ " + String.join(" ", formatConditions(ids, formatter)) + " }";
     }
 
-    private List<String> formatConditions(BitSet ids) {
+    private List<String> formatConditions(BitSet ids, IntFunction<String> formatter) {
         return ids.stream()
                 .filter(id -> !(table.getCondition(id) instanceof Condition.Threshold))
-                .mapToObj(id -> (table.isFilter(id) ? "FILTER " : "") + formatCondition(id))
+                .mapToObj(id -> (table.isFilter(id) ? "FILTER " : "") + formatter.apply(id))
                 .distinct()
                 .toList();
     }
 
     private String formatCondition(int id) {
-        return textsById.computeIfAbsent(id, unused -> {
-            Condition condition = table.getCondition(id);
-            if (condition instanceof Condition.Pattern pattern) {
-                return writer.formatPattern(pattern.triple());
-            }
-            if (condition instanceof Condition.Values values) {
-                return writer.formatValues(values.variables(), values.rows());
-            }
-            return condition instanceof Condition.Filter filter ? writer.formatExpression(filter.expression()) : "";
-        });
+        return textsById.computeIfAbsent(id, unused -> writeCondition(table.getCondition(id)));
+    }
+
+    private String formatPlanCondition(int id) {
+        return planTextsById.computeIfAbsent(
+                id, unused -> writeCondition(planCompiler.insertPlaceholders(table.getCondition(id))));
+    }
+
+    private String writeCondition(Condition condition) {
+        if (condition instanceof Condition.Pattern pattern) {
+            return writer.formatPattern(pattern.triple());
+        }
+        if (condition instanceof Condition.Values values) {
+            return writer.formatValues(values.variables(), values.rows());
+        }
+        return condition instanceof Condition.Filter filter ? writer.formatExpression(filter.expression()) : "";
     }
 }
