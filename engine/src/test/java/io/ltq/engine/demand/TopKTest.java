@@ -59,6 +59,19 @@ class TopKTest {
     }
 
     @Test
+    void firstPreviewDoesNotWaitForSlowLeadersOfFirstListing() {
+        createPods(index -> index % FOLLOWEE_COUNT);
+        web.setDelayMillis(path -> path.matches("outbox[1-7]/|post(0|8|16)") ? 400 : 10);
+        Simulation simulation = fixture.getSimulation();
+        QueryHandle query =
+                simulation.startQuery(DemandFixture.createRequest(FEED.formatted("")), simulation.createLog());
+
+        simulation.getScheduler().runUntil(() -> query.getPreview() != null);
+
+        assertThat(simulation.getScheduler().getElapsedMillis()).isEqualTo(4 * 10);
+    }
+
+    @Test
     void replacesLeadersThatFailOrAreDenied() {
         createPods(index -> index % FOLLOWEE_COUNT);
         IntStream.range(0, 10).forEach(index -> web.putResponse("post" + index, new FetchResult.Denied(403)));

@@ -17,6 +17,7 @@ final class OpenDocuments {
     private int countedSize;
     private int certainCount;
     private int provisionalCount;
+    private boolean hasReadProvisional;
 
     OpenDocuments(DocumentTable documents, LinkGate gate) {
         this.documents = documents;
@@ -39,6 +40,7 @@ final class OpenDocuments {
         if (openIndexes.get(document.getIndex())) {
             openIndexes.clear(document.getIndex());
             changeCount(document.getIndex(), -1);
+            hasReadProvisional |= document.isRead() && !certainIndexes.get(document.getIndex());
         }
     }
 
@@ -48,6 +50,10 @@ final class OpenDocuments {
 
     int getProvisionalCount() {
         return provisionalCount;
+    }
+
+    boolean hasReadProvisional() {
+        return hasReadProvisional;
     }
 
     boolean containsAny(BitSet documentIndexes) {

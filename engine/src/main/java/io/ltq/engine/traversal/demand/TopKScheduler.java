@@ -34,6 +34,9 @@ final class TopKScheduler {
     /** The first use of a key decodes its value. */
     private static final int STEPS_PER_KEY = 16;
 
+    /** The first preview waits for the fastest of these requests. A profile and a listing leave a pod this many permits. */
+    private static final int FIRST_TARGET_ROW_COUNT = 8;
+
     private final Leaders leaders;
     private final LinkGate gate;
     private final OpenDocuments openDocuments;
@@ -148,9 +151,13 @@ final class TopKScheduler {
     private long computeTargetRowCount() {
         long listingCount = listings.size();
         long expectedCount = listingCount + openDocuments.getCertainCount();
-        return listingCount == 0
-                ? leaders.getMaxCount()
-                : (leaders.getMaxCount() * listingCount + expectedCount - 1) / expectedCount;
+        if (listingCount == 0) {
+            return leaders.getMaxCount();
+        }
+        long share = (leaders.getMaxCount() * listingCount + expectedCount - 1) / expectedCount;
+        return openDocuments.hasReadProvisional()
+                ? share
+                : Math.max(share, Math.min(leaders.getMaxCount(), FIRST_TARGET_ROW_COUNT));
     }
 
     private List<KeyGroup> listWindow() {
