@@ -6,8 +6,11 @@ import io.ltq.engine.evaluation.state.StateRegistry;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.TimeZone;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.XMLGregorianCalendar;
@@ -33,7 +36,7 @@ public final class TermOrder {
         OTHER
     }
 
-    private static final int BYTES_PER_CACHED_TERM = 40;
+    private static final int BYTES_PER_CACHED_TERM = 48;
 
     private final TermDictionary dictionary;
     private final ExpressionContext context;
@@ -41,6 +44,8 @@ public final class TermOrder {
     private final Int2IntOpenHashMap kindOrdinals = new Int2IntOpenHashMap();
     /** For numbers and dateTimes: a rounded value, which decides the order wherever two of them differ. */
     private final Int2DoubleOpenHashMap magnitudes = new Int2DoubleOpenHashMap();
+
+    private final IntSet utcTerms = new IntOpenHashSet();
 
     public TermOrder(TermDictionary dictionary, ExpressionContext context, StateRegistry registry) {
         this.dictionary = dictionary;
@@ -56,6 +61,11 @@ public final class TermOrder {
         Kind kind = getKind(first);
         int order = kind == getKind(second) ? compareWithinKind(kind, first, second) : 0;
         return order != 0 ? order : NodeValue.compareAlways(context.decodeValue(first), context.decodeValue(second));
+    }
+
+    /** Returns true only if both terms are times in UTC and differ, so that {@code <} agrees with this order. */
+    public boolean areDistinctUtcTimes(int first, int second) {
+        return utcTerms.contains(first) && utcTerms.contains(second) && magnitudes.get(first) != magnitudes.get(second);
     }
 
     /** Returns the order, or 0 if it cannot be decided without decoding the terms. */
@@ -97,6 +107,13 @@ public final class TermOrder {
     private Kind classifyTerm(int term) {
         if (dictionary.isIri(term)) {
             return Kind.IRI;
+        }
+        OptionalLong epochMillis = UtcDateTimes.findEpochMillis(dictionary.decodeTerm(term));
+        if (epochMillis.isPresent()) {
+            context.getBudget().chargeSteps(1);
+            utcTerms.add(term);
+            magnitudes.put(term, (double) epochMillis.getAsLong());
+            return Kind.DATE_TIME;
         }
         NodeValue value = context.decodeValue(term);
         if (value.isNumber()) {

@@ -74,7 +74,8 @@ final class Leaders {
         operands[THRESHOLD_SLOT] = getThreshold();
         return getThreshold() != NONE
                 && compareKeys(key, getThreshold()) > 0
-                && sortsAfter.testRow(operands, context.getExpressions());
+                && (context.getTermOrder().areDistinctUtcTimes(key, getThreshold())
+                        || sortsAfter.testRow(operands, context.getExpressions()));
     }
 
     void addDocument(Document document) {
