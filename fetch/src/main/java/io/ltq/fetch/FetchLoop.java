@@ -231,6 +231,7 @@ final class FetchLoop implements SchedulerHost {
         }
         batching = scheduler.getDemandPerSecond() >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
         clock.beginTick();
+        clock.markQueue(eventLoop);
         long nowNanos = clock.getMonotonicNanos();
         double backgroundShare =
                 nowNanos - nextTickNanos > MAINTENANCE_INTERVAL_NANOS ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE;

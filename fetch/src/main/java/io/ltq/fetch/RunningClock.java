@@ -3,6 +3,7 @@ package io.ltq.fetch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.spi.TimeSource;
+import java.util.concurrent.Executor;
 
 /**
  * The time for which an event loop has been reading its sockets. The loop ticks at least every {@link #MAX_TICK_NANOS}
@@ -20,6 +21,7 @@ public final class RunningClock {
     private long runningNanos;
     private long stalledNanos;
     private long lastTickNanos;
+    private long drainedNanos;
 
     public RunningClock(TimeSource timeSource) {
         this.timeSource = timeSource;
@@ -39,6 +41,17 @@ public final class RunningClock {
     /** Updates the time at the start of a tick. */
     public void beginTick() {
         lastTickNanos = updateTime();
+    }
+
+    /** Advances {@link #getDrainedNanos} to the current time once {@code eventLoop} has run what it has queued now. */
+    void markQueue(Executor eventLoop) {
+        long markNanos = runningNanos;
+        eventLoop.execute(() -> drainedNanos = markNanos);
+    }
+
+    /** Returns until when the loop has handled its events. Timers overtake those, so a server's silence is known only until then. */
+    public long getDrainedNanos() {
+        return drainedNanos;
     }
 
     /** Returns the running time at the last update. */

@@ -48,6 +48,10 @@ abstract class Connection {
         this.pool = pool;
         this.channel = channel;
         tcp = TcpControl.of(channel);
+    }
+
+    /** To be called before the first request. Until then {@link ConnectionOpener} decides when to give up, rather than TCP. */
+    final void boundRetransmissions() {
         if (tcp != null) {
             tcp.setUserTimeout(SendAuthority.RETRANSMISSION_BOUND_NANOS - TcpState.MIN_RETRANSMISSION_TIMEOUT_NANOS);
         }

@@ -17,7 +17,7 @@ abstract class ConnectionEvidence extends Evidence {
     abstract boolean verifyRoundTrip(long sinceNanos, long nowNanos);
 
     /** Returns for how long the server has sent nothing although a probe is outstanding. */
-    abstract long measureSilenceNanos(long nowNanos);
+    abstract long measureSilenceNanos();
 
     /** Returns whether confirmations come from the server's process, rather than from its kernel. */
     abstract boolean isConfirmedByProcess();

@@ -89,7 +89,7 @@ final class ConnectionOpener {
         if (evidence.isSilenceExcused(nowNanos)) {
             evidence.expectReaction(nowNanos);
         }
-        return Math.max(0, evidence.getSilenceNanos(evidence, nowNanos) - TRANSIT_NANOS);
+        return Math.max(0, evidence.getSilenceNanos(evidence, client.clock) - TRANSIT_NANOS);
     }
 
     private void recordProgress(int stepCount, long nowNanos) {

@@ -1,5 +1,7 @@
 package io.ltq.fetch.http;
 
+import io.ltq.fetch.RunningClock;
+
 /**
  * What a server has shown over one connection, one series of attempts or all connections of an origin: the latest round trip, the
  * latest sign of life, and since when a reaction is due. Times are on the running clock, and -1 before the first event. Confined to
@@ -45,7 +47,9 @@ class Evidence {
     }
 
     /** Returns for how long a reaction has been due while {@code witness}, which may be this, has received nothing. */
-    final long getSilenceNanos(Evidence witness, long nowNanos) {
-        return isReactionDue() ? nowNanos - Math.max(dueSinceNanos, witness.lastReceiptNanos) : 0;
+    final long getSilenceNanos(Evidence witness, RunningClock clock) {
+        return isReactionDue()
+                ? Math.max(0, clock.getDrainedNanos() - Math.max(dueSinceNanos, witness.lastReceiptNanos))
+                : 0;
     }
 }

@@ -84,8 +84,8 @@ final class Http1Evidence extends ConnectionEvidence {
     }
 
     @Override
-    long measureSilenceNanos(long nowNanos) {
-        return getSilenceNanos(origin, nowNanos);
+    long measureSilenceNanos() {
+        return getSilenceNanos(origin, connection.client.clock);
     }
 
     @Override

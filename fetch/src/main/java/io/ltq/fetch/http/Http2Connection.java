@@ -115,8 +115,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     void cancelTransfer(Transfer transfer) {
         streams.removeTransfer(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
-        draining |=
-                !transfer.isConfirmed() || evidence.measureSilenceNanos(client.clock.getNanos()) >= MAX_SILENCE_NANOS;
+        draining |= !transfer.isConfirmed() || evidence.measureSilenceNanos() >= MAX_SILENCE_NANOS;
         writeControlFrame(
                 Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);

@@ -117,8 +117,8 @@ final class Http2Evidence extends ConnectionEvidence {
 
     /** Excludes two round trips: a PING may wait one for the congestion window. */
     @Override
-    long measureSilenceNanos(long nowNanos) {
-        long silenceNanos = getSilenceNanos(this, nowNanos);
+    long measureSilenceNanos() {
+        long silenceNanos = getSilenceNanos(this, connection.client.clock);
         TcpState state = silenceNanos > TRANSIT_NANOS ? connection.readTcpState() : null;
         return state == null ? silenceNanos : silenceNanos - 2 * state.getMaxRoundTripNanos();
     }

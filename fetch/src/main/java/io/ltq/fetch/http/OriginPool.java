@@ -199,6 +199,7 @@ final class OriginPool {
     }
 
     void addConnection(Connection connection) {
+        connection.boundRetransmissions();
         establishedCount++;
         updateConnection(connection, true, true);
         client.addConnection(connection);

@@ -39,7 +39,7 @@ final class ReadProbe extends Evidence {
     /** Starts a probe if the previous one has succeeded or its connection, or the reply after that, has taken too long. */
     void continueProbing(long nowNanos) {
         // A step that ends within the tolerated transit time must still be able to count as progress.
-        if (stepStartNanos >= 0 && nowNanos - stepStartNanos < SILENCE_NANOS + TRANSIT_NANOS) {
+        if (stepStartNanos >= 0 && client.clock.getDrainedNanos() - stepStartNanos < SILENCE_NANOS + TRANSIT_NANOS) {
             return;
         }
         cancelProbe();
@@ -55,8 +55,8 @@ final class ReadProbe extends Evidence {
     }
 
     /** Returns for how long probes have made no progress, less the tolerated transit time. */
-    long measureSilenceNanos(long nowNanos) {
-        return Math.max(0, getSilenceNanos(this, nowNanos) - TRANSIT_NANOS);
+    long measureSilenceNanos() {
+        return Math.max(0, getSilenceNanos(this, client.clock) - TRANSIT_NANOS);
     }
 
     private void startProbe(long startNanos) {

@@ -73,7 +73,7 @@ abstract class SentRequest implements Exchange.Handle {
             }
         }
         // A process without authority may itself be cut off from the network.
-        boolean serverSilent = evidence.measureSilenceNanos(nowNanos) >= timeoutNanos
+        boolean serverSilent = evidence.measureSilenceNanos() >= timeoutNanos
                 && exchange.isAuthorized()
                 && !connection.client.congestion.isCongested(nowNanos);
         return serverSilent || overdueNanos >= GRACE_NANOS;

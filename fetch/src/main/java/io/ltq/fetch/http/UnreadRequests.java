@@ -75,7 +75,7 @@ final class UnreadRequests {
             probe.expectReaction(nowNanos);
             return;
         }
-        long silenceNanos = probe.measureSilenceNanos(nowNanos);
+        long silenceNanos = probe.measureSilenceNanos();
         entries.forEach(entry -> entry.request().exchange.onUnread(silenceNanos));
     }
 }
