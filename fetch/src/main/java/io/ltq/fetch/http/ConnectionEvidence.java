@@ -19,6 +19,9 @@ abstract class ConnectionEvidence extends Evidence {
     /** Returns for how long the server has sent nothing although a probe is outstanding. */
     abstract long measureSilenceNanos();
 
+    /** Returns a time until which nothing was lost that the response to {@code request} would have to wait for. */
+    abstract long getDeliveredUntilNanos(SentRequest request);
+
     /** Returns whether confirmations come from the server's process, rather than from its kernel. */
     abstract boolean isConfirmedByProcess();
 

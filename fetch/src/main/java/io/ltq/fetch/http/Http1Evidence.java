@@ -89,6 +89,11 @@ final class Http1Evidence extends ConnectionEvidence {
     }
 
     @Override
+    long getDeliveredUntilNanos(SentRequest request) {
+        return request.sentNanos;
+    }
+
+    @Override
     boolean isConfirmedByProcess() {
         return false;
     }

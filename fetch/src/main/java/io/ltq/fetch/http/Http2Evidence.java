@@ -26,6 +26,7 @@ final class Http2Evidence extends ConnectionEvidence {
     Http2Evidence(Connection connection, Runnable pingWriter) {
         super(connection);
         this.pingWriter = pingWriter;
+        recordReceipt(connection.client.clock.getNanos());
     }
 
     void recordRequest(Transfer transfer) {
@@ -121,6 +122,11 @@ final class Http2Evidence extends ConnectionEvidence {
         long silenceNanos = getSilenceNanos(this, connection.client.clock);
         TcpState state = silenceNanos > TRANSIT_NANOS ? connection.readTcpState() : null;
         return state == null ? silenceNanos : silenceNanos - 2 * state.getMaxRoundTripNanos();
+    }
+
+    @Override
+    long getDeliveredUntilNanos(SentRequest request) {
+        return getLastReceiptNanos();
     }
 
     @Override

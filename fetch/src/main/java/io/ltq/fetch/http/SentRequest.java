@@ -79,11 +79,10 @@ abstract class SentRequest implements Exchange.Handle {
         return serverSilent || overdueNanos >= GRACE_NANOS;
     }
 
-    /** A server retransmits a response long after an outage. A PING's reply waits behind it, but a keepalive probe's does not. */
+    /** A server retransmits a response long after an outage. Only its process's next bytes, which wait behind it, show that it has. */
     @Override
     public final boolean mayHaveLostResponse() {
-        return sentNanos < connection.client.lastOwnOutageNanos
-                && !connection.getEvidence().isConfirmedByProcess();
+        return connection.getEvidence().getDeliveredUntilNanos(this) < connection.client.lastOwnOutageNanos;
     }
 
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */

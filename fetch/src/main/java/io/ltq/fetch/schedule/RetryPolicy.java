@@ -87,7 +87,15 @@ final class RetryPolicy {
             case WITHDRAWN -> request.endRequest(outcomes::resubmitWaiter);
             case REFUSED, STALE_CONNECTION, INTERRUPTED ->
                 request.endRequest(waiter -> retryBystander(waiter, failure.kind(), result));
-            case PATH_FAILED -> request.endRequest(waiter -> outcomes.retryWaiter(waiter, result));
+            case PATH_FAILED ->
+                request.endRequest(waiter -> {
+                    // A retry can join a request that was written during the same outage.
+                    if (waiter.joinedAtNanos - request.sentAtNanos > 0) {
+                        retryBystander(waiter, failure.kind(), result);
+                    } else {
+                        outcomes.retryWaiter(waiter, result);
+                    }
+                });
             case UNREACHABLE -> {
                 stragglers.recordUnreachable(request.pod);
                 failWaiters(request, result);

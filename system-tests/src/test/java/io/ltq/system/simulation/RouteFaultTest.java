@@ -1,0 +1,139 @@
+package io.ltq.system.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.cluster.membership.Simulation;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.fetch.FetchConfig;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.system.simulation.os.Host;
+import io.ltq.system.simulation.os.Network;
+import io.ltq.system.simulation.os.SimulatedProcess;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** One fetcher reads from a working server through a fault of its own route. {@link ClusterSimulationTest} found each case. */
+@EnabledIf(
+        value = "io.ltq.fetch.Transports#isEpoll",
+        disabledReason = "the simulated sockets report Linux's error numbers")
+class RouteFaultTest {
+    private final Simulation simulation = new Simulation(1);
+    private final Network network = new Network(simulation);
+    private final Host nodeHost = network.addHost("127.0.1.1", Duration.ZERO);
+    private final Host serverHost = network.addHost("127.0.2.1", ofMillis(20));
+    private final String origin = "http://" + serverHost.getAddress();
+    private final SimulatedProcess process = new SimulatedProcess(nodeHost);
+    private final EventLoopGroup eventLoop = process.createThreads(1);
+    private final List<CompletableFuture<FetchResult>> results = new ArrayList<>();
+    private boolean cutOff;
+
+    @Test
+    void connectsAlthoughThePrefaceIsUnacknowledgedBeyondTheRetransmissionBound() {
+        requestDocument(startFetcher(true), "document");
+        simulation.runFor(ofMillis(30));
+        delayPackets(ofMillis(2400));
+
+        assertAllAnswered();
+    }
+
+    @Test
+    void connectsAlthoughTheEventLoopHandlesTheHandshakeAfterTheFetchTimeout() {
+        delayPackets(ofMillis(2800));
+        requestDocument(startFetcher(true), "document");
+        simulation.runFor(ofMillis(2800));
+        process.setSlowdownFactor(100);
+        for (int index = 0; index < 300; index++) {
+            eventLoop.execute(() -> {});
+        }
+        eventLoop.execute(() -> process.setSlowdownFactor(1));
+
+        assertAllAnswered();
+    }
+
+    @Test
+    void repeatsRequestWhoseResponseAwaitsTheServersRetransmissionBackoff() {
+        requestDocument(startFetcher(true), "document");
+        simulation.runFor(ofMillis(150));
+        cutOff = true;
+        network.dropPackets(path -> true, ofSeconds(9));
+        process.pauseFor(ofSeconds(9));
+        simulation.runFor(ofMillis(9200));
+        cutOff = false;
+
+        assertAllAnswered();
+    }
+
+    @Test
+    void countsOneRetryForConcurrentRequestsThatFailInOneDelay() {
+        PodFetcher fetcher = startFetcher(false);
+        int connectionCount = 5;
+        for (int index = 0; index < connectionCount; index++) {
+            requestDocument(fetcher, "other" + index);
+        }
+        simulation.runFor(ofSeconds(2));
+        delayPackets(ofMillis(2700));
+        for (int index = 0; index < connectionCount; index++) {
+            requestDocument(fetcher, "document");
+            simulation.runFor(ofMillis(400));
+        }
+
+        assertAllAnswered();
+    }
+
+    private void delayPackets(Duration delay) {
+        network.delayPackets(path -> path.source().equals(nodeHost), delay, ofSeconds(3));
+    }
+
+    private PodFetcher startFetcher(boolean http2) {
+        new PodServer(
+                simulation,
+                serverHost,
+                (request, call) -> call.sendResponse(
+                        PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]), ofMillis(100)),
+                http2);
+        FetchPolicy policy = new FetchPolicy(
+                List.of(origin + "/*/"), List.of(origin), List.of(), http2 ? List.of(origin) : List.of(), true);
+        SendAuthority authority = new SendAuthority() {
+            @Override
+            public int getPermitCount(int shard, long nowNanos) {
+                return POD_PERMIT_COUNT;
+            }
+
+            @Override
+            public boolean mayBeCutOff() {
+                return cutOff;
+            }
+        };
+        return process.runMain(() -> new PodFetcher(FetchConfig.DEFAULT, () -> policy, authority, eventLoop, process));
+    }
+
+    private void requestDocument(PodFetcher fetcher, String name) {
+        long nowNanos = process.getNanos();
+        CompletableFuture<FetchResult> result = new CompletableFuture<>();
+        results.add(result);
+        FetchSession session = fetcher.openSession(
+                new FetchContext(
+                        "user", null, nowNanos, nowNanos + ofSeconds(10).toNanos(), 3000, 0),
+                (requestId, fetchResult) -> result.complete(fetchResult));
+        session.requestDocument(0, origin + "/pod/" + name, FetchPriority.URGENT);
+        session.flushRequests();
+    }
+
+    private void assertAllAnswered() {
+        simulation.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+        assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(FetchResult.Absent.class);
+    }
+}
