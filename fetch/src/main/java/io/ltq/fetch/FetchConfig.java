@@ -1,5 +1,7 @@
 package io.ltq.fetch;
 
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.ltq.fetch.pod.OriginSet;
 import java.lang.management.ManagementFactory;
@@ -36,7 +38,7 @@ public record FetchConfig(
 
     private static final int MAX_DOCUMENT_MIB = 1024;
 
-    /** How long a credential or a body that is cached by its hash stays in memory after its last use. */
+    /** How long a credential or a document stays in memory at most after its last use. */
     public static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     public static final FetchConfig DEFAULT = new FetchConfig(
@@ -56,7 +58,7 @@ public record FetchConfig(
                 "The flush interval in milliseconds",
                 maxFlushInterval.toMillis(),
                 0,
-                Duration.ofNanos(RunningClock.MAX_TICK_NANOS).toMillis());
+                Duration.ofNanos(MAX_TICK_NANOS).toMillis());
         requireRange("The hedge delay in milliseconds", hedgeDelay.toMillis(), 0, Integer.MAX_VALUE);
         extraCaCertificates = List.copyOf(extraCaCertificates);
     }

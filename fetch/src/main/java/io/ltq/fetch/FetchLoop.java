@@ -1,6 +1,8 @@
 package io.ltq.fetch;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.MIN_TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.TICK_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.engine.spi.TimeSource;
@@ -32,12 +34,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class FetchLoop implements SchedulerHost {
     /** The demand per second from which requests are batched. */
     private static final int MIN_BATCHING_DEMAND = 1000;
-
-    /** The period of a busy loop's tick for each connection. */
-    private static final long WRITE_INTERVAL_NANOS = MICROSECONDS.toNanos(5000);
-
-    /** The period of the tick while requests are written at once, and the shortest between reviews of the connections. */
-    private static final long MAINTENANCE_INTERVAL_NANOS = 2 * WRITE_INTERVAL_NANOS;
 
     /** Accepting a request is about a fifth of its total cost. The lower share applies while ticks are late. */
     private static final double BACKGROUND_SHARE = 0.5;
@@ -193,7 +189,7 @@ final class FetchLoop implements SchedulerHost {
         if (closed) {
             return;
         }
-        long deadlineNanos = lastTickNanos + RunningClock.MAX_TICK_NANOS;
+        long deadlineNanos = lastTickNanos + MAX_TICK_NANOS;
         try {
             clock.updateTime();
             foregroundInbox.acceptWaiters(deadlineNanos);
@@ -233,15 +229,13 @@ final class FetchLoop implements SchedulerHost {
         clock.beginTick();
         clock.markQueue(eventLoop);
         long nowNanos = clock.getMonotonicNanos();
-        double backgroundShare =
-                nowNanos - nextTickNanos > MAINTENANCE_INTERVAL_NANOS ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE;
-        long backgroundNanos =
-                (long) (backgroundShare * Math.min(nowNanos - lastTickNanos, RunningClock.MAX_TICK_NANOS));
+        double backgroundShare = nowNanos - nextTickNanos > TICK_NANOS ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE;
+        long backgroundNanos = (long) (backgroundShare * Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS));
         long periodNanos = choosePeriodNanos();
         lastTickNanos = nowNanos;
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
         eventLoop.schedule(tickTask, nextTickNanos - nowNanos, NANOSECONDS);
-        foregroundInbox.acceptWaiters(nowNanos + RunningClock.MAX_TICK_NANOS);
+        foregroundInbox.acceptWaiters(nowNanos + MAX_TICK_NANOS);
         if (authority.mayBeCutOff()) {
             client.recordOwnOutage();
         }
@@ -255,14 +249,14 @@ final class FetchLoop implements SchedulerHost {
     private long choosePeriodNanos() {
         if (batching) {
             int factor = HashCommon.nextPowerOfTwo(Math.max(1, writtenConnectionCount));
-            return Math.min(maxFlushIntervalNanos, factor * WRITE_INTERVAL_NANOS);
+            return Math.min(maxFlushIntervalNanos, factor * MIN_TICK_NANOS);
         }
-        return scheduler.getPodKeys().isEmpty() ? RunningClock.MAX_TICK_NANOS : MAINTENANCE_INTERVAL_NANOS;
+        return scheduler.getPodKeys().isEmpty() ? MAX_TICK_NANOS : TICK_NANOS;
     }
 
     private void runMaintenance() {
         if (!batching || clock.getNanos() >= nextMaintenanceNanos) {
-            nextMaintenanceNanos = clock.getNanos() + MAINTENANCE_INTERVAL_NANOS;
+            nextMaintenanceNanos = clock.getNanos() + TICK_NANOS;
             client.maintainConnections();
         }
         if (NANOSECONDS.toSeconds(clock.getNanos()) != currentSecond) {

@@ -1,20 +1,20 @@
 package io.ltq.fetch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 
 import io.ltq.engine.spi.TimeSource;
 import java.util.concurrent.Executor;
 
 /**
- * The time for which an event loop has been reading its sockets. The loop ticks at least every {@link #MAX_TICK_NANOS}
+ * The time for which an event loop has been reading its sockets. The loop ticks at least every {@link FetchTimes#MAX_TICK_NANOS}
  * and polls between ticks, so a much longer gap is a stall (garbage collection, SIGSTOP, a backlog of tasks) and is
  * left out: it must not count against a pod.
  * It starts at 0 and never runs faster than the monotonic clock, so a second on it is at least a second.
  */
 public final class RunningClock {
-    public static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
 
-    private static final long MAX_GAP_NANOS = 2 * MAX_TICK_NANOS;
+    /** What a loop does on each tick happens again within this time, unless the loop stalls. */
+    public static final long MAX_GAP_NANOS = 2 * MAX_TICK_NANOS;
 
     private final TimeSource timeSource;
     private long monotonicNanos;

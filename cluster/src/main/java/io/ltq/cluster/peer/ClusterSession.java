@@ -9,7 +9,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.IntervalUnion;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.http.congestion.NetworkTimes;
+import io.ltq.fetch.FetchTimes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -173,7 +173,7 @@ final class ClusterSession implements FetchSession {
 
     /** Records a fault delay for a silent or slow peer connection, unless such delays have reached their limit. */
     void recordNetworkDelay(long durationNanos) {
-        if (networkDelayNanos.get() < NetworkTimes.MAX_EXTENSION_NANOS) {
+        if (networkDelayNanos.get() < FetchTimes.MAX_EXTENSION_NANOS) {
             networkDelayNanos.addAndGet(faultDelay.recordDelay(durationNanos, time.getNanos()));
         }
     }

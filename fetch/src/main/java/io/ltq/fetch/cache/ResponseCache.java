@@ -1,6 +1,6 @@
 package io.ltq.fetch.cache;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the budget, were not read since it last looked for space. Confined to its event loop.
  */
 public final class ResponseCache {
-    private static final int STALE_RETENTION_SECONDS = 10;
 
     private final CacheBudget budget;
     private final RunningClock clock;
@@ -108,10 +107,11 @@ public final class ResponseCache {
         countEntry(entries.remove(computeKey(url, scope)), -1);
     }
 
-    /** Advances the hand, at a speed of one pass per {@link #STALE_RETENTION_SECONDS}. Call it periodically. */
+    /** Advances the hand, at a speed of one pass per query lifetime. Call it periodically. */
     public void evictResponses() {
-        long passNanos = SECONDS.toNanos(STALE_RETENTION_SECONDS);
-        long stepCount = entries.size() * Math.min(passNanos, clock.getNanos() - lastSweepNanos) / passNanos;
+        long stepCount = entries.size()
+                * Math.min(QUERY_LIFETIME_NANOS, clock.getNanos() - lastSweepNanos)
+                / QUERY_LIFETIME_NANOS;
         if (stepCount > 0) {
             lastSweepNanos = clock.getNanos();
         }
@@ -130,7 +130,7 @@ public final class ResponseCache {
     private void advanceHand(boolean needsSpace) {
         long key = entries.firstLongKey();
         StoredResponse entry = entries.getAndMoveToLast(key);
-        boolean hasExpired = entry.staleAtNanos + SECONDS.toNanos(STALE_RETENTION_SECONDS) <= clock.getNanos();
+        boolean hasExpired = entry.staleAtNanos + QUERY_LIFETIME_NANOS <= clock.getNanos();
         if (hasExpired || (needsSpace && !entry.wasRead)) {
             countEntry(entries.remove(key), -1);
         }

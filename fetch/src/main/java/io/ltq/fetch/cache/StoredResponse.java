@@ -9,6 +9,7 @@ import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.Representation;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredResponse {
     private static final int OVERHEAD_BYTES = 500;
-    private static final int MAX_RETENTION_SECONDS = 3600;
     private static final Fetched NO_DOCUMENT = new Fetched(new byte[0], "", new byte[0], Access.ANONYMOUS, 0, 0, 0);
 
     final CredentialScope scope;
@@ -68,7 +68,8 @@ final class StoredResponse {
         status = response.status();
         directives = response.directives();
         transferredAtNanos = response.transferredAtNanos();
-        staleAtNanos = nowNanos + SECONDS.toNanos(Math.min(directives.lifetimeSeconds(), MAX_RETENTION_SECONDS));
+        staleAtNanos = nowNanos
+                + SECONDS.toNanos(Math.min(directives.lifetimeSeconds(), FetchConfig.CACHE_IDLE_TIMEOUT.toSeconds()));
         otherResult = response.result() instanceof Fetched ? null : response.result();
 
         Fetched document = response.result() instanceof Fetched fetched ? fetched : NO_DOCUMENT;

@@ -1,5 +1,7 @@
 package io.ltq.fetch.cache;
 
+import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
@@ -26,9 +28,6 @@ public final class UrlHistory {
 
     /** A response within this time of the previous one counts as a repetition, whatever its lifetime. */
     public static final int REPETITION_WINDOW_MS = 2000;
-
-    /** For how long a failed anonymous attempt prevents the next, unless the server declares the document public. */
-    private static final int RECHECK_INTERVAL_MS = 30_000;
 
     /** A body of this size costs more to transfer again than to store. */
     private static final int ALWAYS_CACHED_BYTES = 64 * 1024;
@@ -74,7 +73,7 @@ public final class UrlHistory {
     /** Returns whether the known visibility of {@code url} is due for another check, which then counts as made. */
     public boolean tryBeginRecheck(DocumentUrl url) {
         int index = getSlot(url) + VISIBILITY_TIME;
-        boolean isDue = getAgeMillis(index) > RECHECK_INTERVAL_MS;
+        boolean isDue = getAgeMillis(index) > NANOSECONDS.toMillis(HINT_LIFETIME_NANOS);
         if (isDue) {
             slots[index] = getNowMillis();
         }

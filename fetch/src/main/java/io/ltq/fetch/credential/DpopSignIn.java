@@ -13,7 +13,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs a client in with a key-bound token, and lets the cluster read pods with that token and key. Thread-safe. */
 public final class DpopSignIn implements SignIn {
-    private static final Duration ISSUER_TIMEOUT = Duration.ofSeconds(10);
 
     private final Supplier<PodCredential.Dpop> session;
 
@@ -75,7 +73,7 @@ public final class DpopSignIn implements SignIn {
     private static CompletableFuture<IssuerHttpClient.Response> callIssuer(
             HttpClient httpClient, DocumentUrl url, List<HeaderField> fields, @Nullable String form) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url.text()))
-                .timeout(ISSUER_TIMEOUT)
+                .timeout(IssuerHttpClient.RESPONSE_TIMEOUT)
                 .header("Accept", "application/json");
         fields.forEach(field -> request.header(field.getName().name(), field.getValue()));
         if (form != null) {

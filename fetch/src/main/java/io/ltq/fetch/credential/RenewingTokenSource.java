@@ -1,6 +1,6 @@
 package io.ltq.fetch.credential;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
 
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient.Grant;
@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * rejects it, the token stays in use, also while the issuer is slow or failing. Thread-safe.
  */
 final class RenewingTokenSource implements TokenSource {
-    /** Keeps a refused credential, or a pod that answers 401 to every token, from flooding the issuer. */
-    private static final long MIN_REQUEST_INTERVAL_NANOS = SECONDS.toNanos(2);
 
     private final Supplier<CompletableFuture<Grant>> issuer;
     private final TimeSource timeSource;
@@ -50,7 +48,8 @@ final class RenewingTokenSource implements TokenSource {
         if (nowNanos - nextReplacementNanos < 0) {
             return false;
         }
-        nextReplacementNanos = nowNanos + MIN_REQUEST_INTERVAL_NANOS;
+        // A pod that answers 401 to every token must not flood the issuer.
+        nextReplacementNanos = nowNanos + BACKOFF_NANOS;
         issuedToken = null;
         renewAtNanos = nowNanos;
         return true;
@@ -58,7 +57,7 @@ final class RenewingTokenSource implements TokenSource {
 
     private synchronized void recordGrant(@Nullable Grant grant, long requestedAtNanos) {
         if (grant == null) {
-            renewAtNanos = timeSource.getNanos() + MIN_REQUEST_INTERVAL_NANOS;
+            renewAtNanos = timeSource.getNanos() + BACKOFF_NANOS;
         } else {
             issuedToken = CompletableFuture.completedFuture(grant.token());
             expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();

@@ -1,8 +1,8 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
+import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.HashSet;
@@ -15,8 +15,6 @@ import java.util.Set;
  * An exchange that gets a connection between two reviews costs nothing here. Confined to its event loop.
  */
 final class BacklogMonitor {
-    /** A visit costs several cache misses per exchange, so it is rarer while no timeout can be due. */
-    private static final long EXCHANGE_REVIEW_INTERVAL_NANOS = 4 * REVIEW_NANOS;
 
     /** Extended deadlines let a backlog grow. One that admission ignores must not take the memory that other origins need. */
     private static final int MAX_UNREGULATED_WAITING_COUNT = 10_000;
@@ -24,7 +22,6 @@ final class BacklogMonitor {
     private final PodHttpClient client;
     private final Set<OriginPool> monitoredPools = new LinkedHashSet<>();
     private final Set<OriginPool> namedPools = new LinkedHashSet<>();
-    private long lastReviewNanos;
 
     BacklogMonitor(PodHttpClient client) {
         this.client = client;
@@ -45,11 +42,7 @@ final class BacklogMonitor {
         monitoredPools.add(pool);
     }
 
-    void reviewPoolsIfDue(long nowNanos) {
-        if (nowNanos - lastReviewNanos < REVIEW_NANOS) {
-            return;
-        }
-        lastReviewNanos = nowNanos;
+    void reviewPools(long nowNanos) {
         monitoredPools.removeIf(
                 pool -> pool.getWaitingCount() == 0 && !pool.evidence.acceptQueue.hadRecentBacklog(nowNanos));
         client.resources.reportBacklog(client, measureBacklog(nowNanos));
@@ -69,7 +62,7 @@ final class BacklogMonitor {
     private static void reviewExchanges(OriginPool pool, boolean excused, long nowNanos) {
         long silenceNanos = pool.opener.measureSilenceNanos(nowNanos);
         long intervalNanos = nowNanos - Math.max(pool.lastReviewNanos, pool.backlogStartNanos);
-        if (silenceNanos == 0 && intervalNanos < EXCHANGE_REVIEW_INTERVAL_NANOS) {
+        if (silenceNanos == 0 && intervalNanos < QUEUE_REVIEW_NANOS) {
             return;
         }
         pool.lastReviewNanos = nowNanos;

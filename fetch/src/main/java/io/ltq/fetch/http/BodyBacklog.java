@@ -1,5 +1,8 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -16,9 +19,6 @@ record BodyBacklog(Set<String> users, double bytesPerSecond) {
     /** One user holds at most half of the budget, so that user and one bystander do not make a node refuse everyone. */
     static final int MIN_WIDESPREAD_USER_COUNT = 3;
 
-    /** If less than the budget is transferred in this time, slow pods hold it, and refusing queries would not free it. */
-    private static final double MAX_TURNOVER_SECONDS = 8;
-
     /** Returns the number of users who wait on any of a process's {@code loops}, or 0 if slow pods are the cause. */
     static int countUsers(Collection<BodyBacklog> loops, long budgetBytes) {
         Set<String> users = new HashSet<>();
@@ -27,6 +27,9 @@ record BodyBacklog(Set<String> users, double bytesPerSecond) {
             users.addAll(loop.users);
             bytesPerSecond += loop.bytesPerSecond;
         }
-        return bytesPerSecond * MAX_TURNOVER_SECONDS >= (double) budgetBytes ? users.size() : 0;
+        // If the budget outlasts the queries, slow pods hold it, and refusing queries would not free it.
+        return bytesPerSecond * (double) NANOSECONDS.toSeconds(QUERY_LIFETIME_NANOS) >= (double) budgetBytes
+                ? users.size()
+                : 0;
     }
 }

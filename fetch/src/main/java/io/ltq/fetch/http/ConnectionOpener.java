@@ -1,12 +1,12 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.fetch.http.congestion.ConnectPacer;
@@ -27,11 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ConnectionOpener {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionOpener.class);
-
-    private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-
-    /** After a longer stall of this process, the resolver or the server may have given up on the attempt. */
-    private static final long MAX_HARMLESS_STALL_NANOS = LATE_NANOS - TRANSIT_NANOS;
 
     private final OriginPool pool;
     private final PodHttpClient client;
@@ -65,7 +60,7 @@ final class ConnectionOpener {
         int limit =
                 Math.min(acceptLimit, pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount));
         for (int count = Math.min(neededCount, limit) - activeCount; count > 0 && pool.getWaitingCount() > 0; count--) {
-            if (client.clock.getNanos() < lastFailureNanos + BACKOFF_NANOS
+            if (client.clock.getNanos() < lastFailureNanos + TICK_NANOS
                     || !client.tryReserveConnection(
                             pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
                 return false;
@@ -212,12 +207,18 @@ final class ConnectionOpener {
             pool.removeIfUnused();
         }
 
+        /** Returns whether the resolver or the server may have given up on this attempt because this process stalled. */
+        private boolean isLateAfterStall(long nowNanos) {
+            long stalledNanos = client.clock.getStalledNanos() - initialStalledNanos;
+            return stalledNanos > 0 && nowNanos - startNanos + stalledNanos >= LATE_NANOS;
+        }
+
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException
-                    || client.clock.getStalledNanos() - initialStalledNanos > MAX_HARMLESS_STALL_NANOS
+                    || isLateAfterStall(nowNanos)
                     || lastEstablishedNanos >= startNanos
                     || pool.getEstablishedCount() > 0) {
                 // This process has no socket or was paused, or the server limits its connections.

@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a window is reserved for its body. The repeated request takes that window. Confined to its event loop.
  */
 final class DeferredRetries {
-    /** A retry may be served by the cache, need no window, or wait for a connection that a blocked transfer holds. */
-    private static final long RESERVATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
     private record Retry(Transfer transfer, BodyBuffer buffer) {}
 
@@ -25,11 +22,11 @@ final class DeferredRetries {
         }
     }
 
+    /** It expires: a retry may be served by the cache, need no window, or wait for a connection that a blocked transfer holds. */
     private record Reservation(BodyBuffer buffer, long expiryNanos) {}
 
     private final ArrayDeque<Retry> retries = new ArrayDeque<>();
     private final Map<Key, Reservation> reservations = new HashMap<>();
-    private long lastReviewNanos;
 
     boolean isEmpty() {
         return retries.isEmpty() && reservations.isEmpty();
@@ -51,11 +48,7 @@ final class DeferredRetries {
         return reservation == null ? null : reservation.buffer;
     }
 
-    void reviewRetriesIfDue(long nowNanos) {
-        if (nowNanos - lastReviewNanos < REVIEW_NANOS) {
-            return;
-        }
-        lastReviewNanos = nowNanos;
+    void reviewRetries(long nowNanos) {
         reservations.values().removeIf(reservation -> {
             boolean expired = nowNanos >= reservation.expiryNanos;
             if (expired) {
@@ -85,8 +78,8 @@ final class DeferredRetries {
         if (!retry.buffer.hasReservedWindow()) {
             return false;
         }
-        Reservation replaced = reservations.put(
-                new Key(exchange), new Reservation(retry.buffer, nowNanos + RESERVATION_TIMEOUT_NANOS));
+        Reservation replaced =
+                reservations.put(new Key(exchange), new Reservation(retry.buffer, nowNanos + SILENCE_NANOS));
         if (replaced != null) {
             replaced.buffer.releaseReservation();
         }

@@ -1,5 +1,10 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
+import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.ltq.fetch.Transports;
 import io.netty.channel.EventLoop;
 import io.netty.resolver.dns.DnsNameResolver;
@@ -13,11 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves through the hosts file and the system's name servers, with a cache. Confined to its event loop. */
 public final class DnsHostResolver implements HostResolver {
-    /** Also bounds the cache, which has no size limit, to the names of this period. */
-    private static final int MAX_TTL_SECONDS = 60;
-
-    private static final int NEGATIVE_TTL_SECONDS = 2;
-    private static final int QUERY_TIMEOUT_MS = 1000;
 
     private final EventLoop eventLoop;
     private @Nullable DnsNameResolver resolver;
@@ -36,10 +36,11 @@ public final class DnsHostResolver implements HostResolver {
             resolver = new DnsNameResolverBuilder(eventLoop)
                     .datagramChannelType(Transports.getDatagramChannelClass())
                     .socketChannelType(Transports.getSocketChannelClass(), true)
-                    .queryTimeoutMillis(QUERY_TIMEOUT_MS)
+                    .queryTimeoutMillis(NANOSECONDS.toMillis(LATE_NANOS))
                     .consolidateCacheSize(1024)
-                    .ttl(0, MAX_TTL_SECONDS)
-                    .negativeTtl(NEGATIVE_TTL_SECONDS)
+                    // This also bounds the cache, which has no size limit.
+                    .ttl(0, (int) NANOSECONDS.toSeconds(HINT_LIFETIME_NANOS))
+                    .negativeTtl((int) NANOSECONDS.toSeconds(BACKOFF_NANOS))
                     .build();
         }
         CompletableFuture<List<InetAddress>> addresses = new CompletableFuture<>();

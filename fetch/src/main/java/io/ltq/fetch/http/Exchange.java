@@ -101,7 +101,7 @@ public interface Exchange {
     void onArrivalBounded(long delayNanos);
 
     /**
-     * Is called about every 100 ms while the arrival of an ended request has no bound because its server does not read.
+     * Is called in each review while the arrival of an ended request has no bound because its server does not read.
      *
      * @param silenceNanos for how long the server's process has not reacted to probes
      */

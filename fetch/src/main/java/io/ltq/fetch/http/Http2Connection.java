@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.FetchCounter;
@@ -32,13 +31,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
 
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
-    /**
-     * A congested connection can keep a request in its send buffer for several round trips, which TCP_USER_TIMEOUT does
-     * not bound. It is reset if a request without authority is unconfirmed for this long.
-     */
-    private static final long MAX_UNAUTHORIZED_TRANSIT_NANOS = MILLISECONDS.toNanos(900);
-    /** A connection that is silent for this long when a stream is cancelled takes no more requests. */
-    private static final long MAX_SILENCE_NANOS = SILENCE_NANOS - SendAuthority.FORWARDING_BOUND_NANOS;
 
     private final StreamTable streams = new StreamTable();
     private final Http2Evidence evidence = new Http2Evidence(this, this::writePing);
@@ -115,7 +107,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     void cancelTransfer(Transfer transfer) {
         streams.removeTransfer(transfer.streamId);
         // The connection may be dead behind a proxy, and only its close bounds the arrival of an unconfirmed request.
-        draining |= !transfer.isConfirmed() || evidence.measureSilenceNanos() >= MAX_SILENCE_NANOS;
+        draining |= !transfer.isConfirmed() || evidence.measureSilenceNanos() >= SILENCE_NANOS;
         writeControlFrame(
                 Http2Frames.writeCancel(transfer.streamId, channel.alloc().ioBuffer(16)));
         client.flushLater(channel);
@@ -141,7 +133,10 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     /** Probes or resets the connection if a confirmation is overdue. Returns whether any request is unconfirmed. */
     boolean checkUnconfirmedRequests() {
         long nowNanos = client.clock.getNanos();
-        if (evidence.hasUnauthorizedRequest(nowNanos - MAX_UNAUTHORIZED_TRANSIT_NANOS)) {
+        // TCP_USER_TIMEOUT does not bound the wait in the send buffer. A request that leaves it only now may be
+        // retransmitted beyond its arrival bound.
+        if (evidence.hasUnauthorizedRequest(
+                nowNanos + SendAuthority.RETRANSMISSION_BOUND_NANOS - SendAuthority.ARRIVAL_BOUND_NANOS)) {
             closeConnection(Failure.AUTHORITY_LOST);
         } else {
             evidence.probeIfOverdue(nowNanos);

@@ -1,7 +1,7 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
 
 import java.util.ArrayDeque;
 

@@ -1,6 +1,6 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,7 +54,6 @@ final class LargeTransfers {
             return transfer.isReceived();
         });
         long nowNanos = client.clock.getNanos();
-        deferredRetries.reviewRetriesIfDue(nowNanos);
         if (nowNanos - lastReportNanos >= LATE_NANOS) {
             reportBacklog(nowNanos);
         }

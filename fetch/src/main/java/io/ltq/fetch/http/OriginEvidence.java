@@ -1,7 +1,7 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.ltq.fetch.http.congestion.CongestionDetector;

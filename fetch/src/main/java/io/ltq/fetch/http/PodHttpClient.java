@@ -1,8 +1,9 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.SURPLUS_IDLE_NANOS;
+import static io.ltq.fetch.FetchTimes.TICK_NANOS;
 
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -19,6 +20,7 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,16 +31,11 @@ import java.util.Set;
  * the loop's owner decides when to write by calling {@link #sendRequests}.
  */
 public final class PodHttpClient implements AutoCloseable {
-    private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
-    /** The idle time after which a connection is closed for an origin with more waiting requests than connections, or with hardly any connections. */
-    private static final long URGENT_EVICTION_IDLE_NANOS = MILLISECONDS.toNanos(20);
     /** An origin holds at most this multiple of the unused connections, so a hanging one leaves some to the others. */
     private static final int ORIGIN_SHARE_FACTOR = 8;
     /** Idle connections are closed to keep this fraction of the limit spare for the small origins of all loops. */
     private static final int SPARE_FRACTION_DIVISOR = 64;
-
-    private static final long MONITORING_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
 
     final EventLoop eventLoop;
     final Connector connector;
@@ -53,7 +50,7 @@ public final class PodHttpClient implements AutoCloseable {
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
     /** Separate from the pools, which are removed with their last connection. */
-    private final Map<OriginRules, UnreadRequests> unreadRequests = new HashMap<>();
+    private final Map<OriginRules, UnreadRequests> unreadRequests = new LinkedHashMap<>();
 
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
     private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
@@ -67,7 +64,7 @@ public final class PodHttpClient implements AutoCloseable {
 
     private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
-    private long nextMonitoringNanos;
+    private long lastReviewPeriod;
     private boolean closed;
 
     /** The number of pools with a connection attempt in progress. */
@@ -120,15 +117,11 @@ public final class PodHttpClient implements AutoCloseable {
     /** Probes connections, closes idle ones that have expired or are needed elsewhere, and lets waiting pools connect. */
     public void maintainConnections() {
         resetUnauthorizedConnections();
-        if (clock.getNanos() >= nextMonitoringNanos) {
-            nextMonitoringNanos = clock.getNanos() + MONITORING_INTERVAL_NANOS;
-            monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
-        }
         largeTransfers.reviewTransfers();
-        backlogMonitor.reviewPoolsIfDue(clock.getNanos());
+        reviewIfDue();
         boolean closedOne = true;
         while (closedOne) {
-            closedOne = closeIdleConnection(isNearLimit() ? SURPLUS_IDLE_NANOS : IDLE_TIMEOUT_NANOS);
+            closedOne = closeIdleConnection(isNearLimit() ? SURPLUS_IDLE_NANOS : HINT_LIFETIME_NANOS);
         }
         for (int count = waitingPools.size(); count > 0 && !waitingPools.isEmpty() && getUnusedCount() > 0; count--) {
             dispatchPool(waitingPools.removeFirst());
@@ -148,6 +141,7 @@ public final class PodHttpClient implements AutoCloseable {
     public void close() {
         closed = true;
         List.copyOf(connections).forEach(connection -> connection.closeConnection(Failure.AUTHORITY_LOST));
+        unreadRequests.values().forEach(requests -> requests.probe.cancelProbe());
         connector.close();
     }
 
@@ -182,17 +176,20 @@ public final class PodHttpClient implements AutoCloseable {
         unflushedChannels.add(channel);
     }
 
-    /** Reserves a file descriptor for an origin that holds {@code heldCount} and has {@code waitingCount} requests. */
+    /**
+     * Reserves a file descriptor for an origin that holds {@code heldCount} and has {@code waitingCount} requests. One with more
+     * requests than connections, or with hardly any connections, may close any connection that has been idle for a tick.
+     */
     boolean tryReserveConnection(int heldCount, int waitingCount) {
         if (heldCount > ORIGIN_SHARE_FACTOR * (getUnusedCount() - 1L)) {
             return false;
         }
         if (heldCount >= SendAuthority.POD_PERMIT_COUNT) {
-            long minIdleNanos = waitingCount > heldCount ? URGENT_EVICTION_IDLE_NANOS : SURPLUS_IDLE_NANOS;
+            long minIdleNanos = waitingCount > heldCount ? TICK_NANOS : SURPLUS_IDLE_NANOS;
             return (!isNearLimit() || closeIdleConnection(minIdleNanos)) && resources.tryReserveConnection();
         }
         return resources.tryReserveConnection()
-                || (closeIdleConnection(URGENT_EVICTION_IDLE_NANOS) && resources.tryReserveConnection());
+                || (closeIdleConnection(TICK_NANOS) && resources.tryReserveConnection());
     }
 
     void addConnection(Connection connection) {
@@ -219,10 +216,6 @@ public final class PodHttpClient implements AutoCloseable {
         return unreadRequests.computeIfAbsent(rules, key -> new UnreadRequests(this, key));
     }
 
-    void removeUnreadRequests(OriginRules rules) {
-        unreadRequests.remove(rules);
-    }
-
     void setIdle(Connection connection, boolean idle) {
         if (!idle) {
             idleConnections.remove(connection.idleNode);
@@ -241,6 +234,22 @@ public final class PodHttpClient implements AutoCloseable {
 
     boolean isNearLimit() {
         return resources.getSpareConnectionCount() <= resources.getMaxConnectionCount() / SPARE_FRACTION_DIVISOR;
+    }
+
+    /** Examines all that waits for evidence or for a resource. The periods are aligned with the loop's ticks. */
+    private void reviewIfDue() {
+        long period = Math.floorDiv(clock.getMonotonicNanos(), MAX_TICK_NANOS);
+        if (period != lastReviewPeriod) {
+            lastReviewPeriod = period;
+            monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
+            for (UnreadRequests requests : List.copyOf(unreadRequests.values())) {
+                if (!requests.reviewEntries(clock.getNanos())) {
+                    unreadRequests.remove(requests.rules);
+                }
+            }
+            largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
+            backlogMonitor.reviewPools(clock.getNanos());
+        }
     }
 
     private int getUnusedCount() {

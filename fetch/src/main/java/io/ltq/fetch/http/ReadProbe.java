@@ -1,7 +1,7 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;

@@ -1,9 +1,9 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.GRACE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
+import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
+import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 
 /**
@@ -87,7 +87,7 @@ abstract class SentRequest implements Exchange.Handle {
 
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */
     void recordHostAcknowledgement(long nowNanos) {
-        acknowledgedPromptly |= nowNanos - sentNanos < TRANSIT_NANOS + REVIEW_NANOS;
+        acknowledgedPromptly |= nowNanos - sentNanos < TRANSIT_NANOS + RunningClock.MAX_GAP_NANOS;
     }
 
     void recordResponse() {

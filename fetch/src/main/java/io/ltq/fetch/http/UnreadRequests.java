@@ -1,8 +1,6 @@
 package io.ltq.fetch.http;
 
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ltq.fetch.pod.OriginRules;
 import java.util.ArrayDeque;
@@ -25,33 +23,32 @@ final class UnreadRequests {
      */
     private record Entry(SentRequest request, long resetNanos, long evidenceStartNanos) {}
 
+    final ReadProbe probe;
+    final OriginRules rules;
     private final PodHttpClient client;
-    private final OriginRules rules;
-    private final ReadProbe probe;
+
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
     UnreadRequests(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
         probe = new ReadProbe(client, rules);
-        client.eventLoop.execute(this::reviewEntries);
     }
 
     void addRequest(SentRequest request, long evidenceStartNanos) {
         entries.add(new Entry(request, client.clock.getNanos(), evidenceStartNanos));
     }
 
-    private void reviewEntries() {
-        long nowNanos = client.clock.updateTime();
+    /** Returns whether any request still awaits evidence. */
+    boolean reviewEntries(long nowNanos) {
         entries.removeIf(entry -> tryReleaseEntry(entry, nowNanos));
-        if (entries.isEmpty() || client.isClosed()) {
+        if (entries.isEmpty()) {
             probe.cancelProbe();
-            client.removeUnreadRequests(rules);
-            return;
+            return false;
         }
-        client.eventLoop.schedule(this::reviewEntries, REVIEW_NANOS, NANOSECONDS);
         probe.continueProbing(nowNanos);
         reportSilence(nowNanos);
+        return true;
     }
 
     private boolean tryReleaseEntry(Entry entry, long nowNanos) {

@@ -1,8 +1,8 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.RunningClock;
@@ -17,9 +17,6 @@ import io.ltq.fetch.SendAuthority;
 final class BackgroundPacer {
     /** The mean time between background requests. Two may be sent together. */
     private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-    /** For how long after a collision of two queries the pacing applies. */
-    private static final long ACTIVE_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
 
     /** The query's age at which its background requests are promoted, unless a third of its timeout passes first. */
     private static final long MAX_PROMOTION_AGE_NANOS = MILLISECONDS.toNanos(3000);
@@ -45,7 +42,7 @@ final class BackgroundPacer {
     /** Records that the request of {@code waiter} found no permit. */
     void recordDelay(Pod pod, Waiter waiter) {
         if (!waiter.isBackground() && pod.hasSeveralRequesters) {
-            activeUntilNanos = clock.getNanos() + ACTIVE_NANOS;
+            activeUntilNanos = clock.getNanos() + QUERY_LIFETIME_NANOS;
         }
     }
 

@@ -1,12 +1,12 @@
 package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
@@ -33,13 +33,7 @@ final class CacheRefresher {
     private static final int DEMAND_PER_REFRESH = 40;
     private static final int MAX_DOCUMENT_COUNT = 50_000;
 
-    /** For how long after its last use a document is refreshed. */
-    private static final long RETENTION_NANOS = MINUTES.toNanos(4);
-
     private static final long MIN_LIFETIME_NANOS = SECONDS.toNanos(5);
-
-    /** An older response serves no query with default settings. */
-    private static final long MAX_LIFETIME_NANOS = SECONDS.toNanos(QueryRequest.DEFAULT_MAX_AGE_SECONDS);
 
     /** How long before a response expires its refresh begins. */
     private static final long LEAD_TIME_NANOS = MILLISECONDS.toNanos(500);
@@ -113,7 +107,7 @@ final class CacheRefresher {
         }
         while (!scheduledEntries.isEmpty() && scheduledEntries.element().dueNanos <= nowNanos) {
             Entry entry = scheduledEntries.remove();
-            if (nowNanos - entry.lastUseNanos < RETENTION_NANOS
+            if (nowNanos - entry.lastUseNanos < FetchConfig.CACHE_IDLE_TIMEOUT.toNanos()
                     && refreshCountInSecond < demand.getDemandPerSecond() / DEMAND_PER_REFRESH) {
                 refreshCountInSecond++;
                 startRefresh(entry);
@@ -129,9 +123,11 @@ final class CacheRefresher {
         scheduledEntries.add(entry);
     }
 
+    /** Returns for how much longer {@code fetched} serves queries with default settings. */
     private long getRemainingNanos(FetchResult.Fetched fetched) {
         long ageNanos = clock.getMonotonicNanos() - fetched.sentAtNanos();
-        return Math.min(fetched.sharedLifetimeNanos(), MAX_LIFETIME_NANOS) - ageNanos;
+        return Math.min(fetched.sharedLifetimeNanos(), SECONDS.toNanos(QueryRequest.DEFAULT_MAX_AGE_SECONDS))
+                - ageNanos;
     }
 
     private void startRefresh(Entry entry) {

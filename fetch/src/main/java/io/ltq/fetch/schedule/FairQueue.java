@@ -1,10 +1,9 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayDeque;
@@ -44,9 +43,6 @@ final class FairQueue {
      * ones first gains nothing, and its largest would wait until the whole backlog is gone. See journal/failover-backlog.md.
      */
     private static final int BACKGROUND_LANE_SIZE = 3 * SendAuthority.POD_PERMIT_COUNT;
-
-    /** Outlasts a query, so that a user who repeats a long read does not regain a newcomer's rank and starve the others. */
-    private static final long LANE_RETENTION_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS);
 
     private record LaneKey(String user, int baseRank) {}
 
@@ -197,8 +193,9 @@ final class FairQueue {
         return requests;
     }
 
+    /** A lane outlasts a query, so that a user who repeats a long read does not regain a newcomer's rank and starve the others. */
     private void forgetIdleLanes(long nowNanos) {
-        lanesByKey.values().removeIf(lane -> lane.completionNanos + LANE_RETENTION_NANOS <= nowNanos && lane.isEmpty());
+        lanesByKey.values().removeIf(lane -> lane.completionNanos + QUERY_LIFETIME_NANOS <= nowNanos && lane.isEmpty());
     }
 
     private Lane getOrCreateLane(String user, FetchPriority priority) {

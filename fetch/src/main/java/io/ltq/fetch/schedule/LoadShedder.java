@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
@@ -19,7 +20,6 @@ final class LoadShedder {
     /** The time within which a waiter learns that it is skipped. */
     private static final long DECISION_NANOS = SECONDS.toNanos(1);
 
-    private static final long REVIEW_INTERVAL_NANOS = DECISION_NANOS / 4;
     private static final int MIN_USER_COUNT = 4;
 
     /** The limit allows this many requests in 3 s. If they take longer, the cause may be a slow owner, so none is shed. */
@@ -54,9 +54,9 @@ final class LoadShedder {
     long reviewQueue(Pod pod, PodQueue queue) {
         long nowNanos = clock.getNanos();
         if (queue.nextReviewNanos == 0) {
-            queue.nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+            queue.nextReviewNanos = nowNanos + QUEUE_REVIEW_NANOS;
         } else if (nowNanos >= queue.nextReviewNanos) {
-            queue.nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+            queue.nextReviewNanos = nowNanos + QUEUE_REVIEW_NANOS;
             // An excess during a handover is no evidence of a sustained one.
             int level = queue.faultDelayed ? 0 : queue.overloadLevel;
             // A few users cannot fill the short queue with one request each, so their deadlines alone decide.

@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
@@ -87,7 +88,7 @@ final class PermitSource {
             lastResponseNanos = nowNanos;
             long knownNanos =
                     samples.isEmpty() ? readUntilNanos : samples.getLast().sentNanos();
-            if (sentNanos - knownNanos >= RunningClock.MAX_TICK_NANOS) {
+            if (sentNanos - knownNanos >= MAX_TICK_NANOS) {
                 applyDueSamples(nowNanos);
                 samples.add(new Sample(
                         sentNanos,

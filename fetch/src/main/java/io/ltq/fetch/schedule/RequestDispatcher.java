@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.fetch.PermitGrant;
@@ -10,7 +11,6 @@ import java.util.List;
 
 /** Assigns a pod's permits to its requests, and queues those that must wait. Confined to the scheduler's event loop. */
 final class RequestDispatcher {
-    private static final long AUTHORITY_POLL_NANOS = RunningClock.MAX_TICK_NANOS / 2;
 
     /** A hedge leaves this many permits for the documents that the slow one links to. */
     private static final int HEDGE_RESERVE_PERMITS = 4;
@@ -132,7 +132,7 @@ final class RequestDispatcher {
             pod.queue = null;
         } else {
             boolean awaitsAuthority = queue.faultDelayed || permitCount < SendAuthority.POD_PERMIT_COUNT;
-            wheel.schedulePod(pod, awaitsAuthority ? Math.min(dueNanos, nowNanos + AUTHORITY_POLL_NANOS) : dueNanos);
+            wheel.schedulePod(pod, awaitsAuthority ? Math.min(dueNanos, nowNanos + MAX_TICK_NANOS) : dueNanos);
         }
     }
 

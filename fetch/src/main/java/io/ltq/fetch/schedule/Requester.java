@@ -2,8 +2,8 @@ package io.ltq.fetch.schedule;
 
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.credential.Credential;
-import io.ltq.fetch.http.congestion.NetworkTimes;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,7 @@ public final class Requester {
     /** Adds the {@code delayNanos} that end at {@code nowNanos} to the fault delay, as far as it does not include them. */
     synchronized void recordPoolDelay(long delayNanos, long nowNanos) {
         long uncountedNanos = wasFaultDelayed ? Math.min(delayNanos, nowNanos - faultStartNanos) : delayNanos;
-        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < NetworkTimes.MAX_EXTENSION_NANOS) {
+        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < FetchTimes.MAX_EXTENSION_NANOS) {
             poolDelayNanos += uncountedNanos;
             endedFaultNanos += uncountedNanos;
             faultStartNanos = nowNanos;

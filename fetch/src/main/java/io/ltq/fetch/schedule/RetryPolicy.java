@@ -1,7 +1,9 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
@@ -24,7 +26,6 @@ final class RetryPolicy {
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int UNAUTHORIZED = 401;
     private static final int SERVICE_UNAVAILABLE = 503;
-    private static final long DEFAULT_PAUSE_MS = 1000;
     private static final long MAX_RATE_LIMIT_PAUSE_MS = 600_000;
     /** A failing pod may be skipped for 5 s at most. */
     private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
@@ -138,7 +139,9 @@ final class RetryPolicy {
             return SECONDS.toMillis(seconds);
         }
         Date date = value == null ? null : DateFormatter.parseHttpDate(value);
-        return date == null ? DEFAULT_PAUSE_MS : Math.max(0, date.toInstant().toEpochMilli() - clock.getEpochMillis());
+        return date == null
+                ? NANOSECONDS.toMillis(BACKOFF_NANOS)
+                : Math.max(0, date.toInstant().toEpochMilli() - clock.getEpochMillis());
     }
 
     private void retryWaiters(PodRequest request, Reason finalReason, int status) {

@@ -1,9 +1,8 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
@@ -19,8 +18,6 @@ import java.util.function.Consumer;
  * Confined to the scheduler's event loop.
  */
 final class StragglerMonitor {
-    /** A request without waiters stays open this long: cancelling costs an HTTP/1.1 connection, and delays the permit. */
-    private static final long ABANDON_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_FETCH_TIMEOUT_MS);
 
     /** One document that hangs says little about the others of its pod. */
     private static final int UNAVAILABLE_FAILURE_COUNT = 3;
@@ -28,9 +25,6 @@ final class StragglerMonitor {
     /** Until the permits of the requests that timed out are free again. */
     private static final long UNAVAILABLE_NANOS =
             SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
-
-    /** Longer than the interval between two reports of an unread request. */
-    private static final long UNREAD_UNAVAILABLE_NANOS = MILLISECONDS.toNanos(300);
 
     /** A request whose timeout awaits a probe is checked again after this fraction of the time since it was due. */
     private static final int RECHECK_DIVISOR = 8;
@@ -64,13 +58,13 @@ final class StragglerMonitor {
     /** Makes the pod of {@code exchange} due by its next timeout or hedge. */
     void scheduleCheck(PodExchange exchange) {
         PodRequest request = exchange.request;
-        long delayNanos = request.hasWaiters() ? request.getMinTimeoutNanos() : ABANDON_NANOS;
+        long delayNanos = request.hasWaiters() ? request.getMinTimeoutNanos() : SILENCE_NANOS;
         long dueNanos =
                 exchange.startNanos + (awaitsHedge(exchange) ? Math.min(delayNanos, hedgeDelayNanos) : delayNanos);
         long nowNanos = clock.getNanos();
         // The sessions of a request with a long timeout may close meanwhile.
         long waitNanos =
-                Math.min(ABANDON_NANOS, Math.max(dueNanos - nowNanos, (nowNanos - dueNanos) / RECHECK_DIVISOR));
+                Math.min(SILENCE_NANOS, Math.max(dueNanos - nowNanos, (nowNanos - dueNanos) / RECHECK_DIVISOR));
         request.pod.nextCheckNanos = Math.min(request.pod.nextCheckNanos, nowNanos + waitNanos);
         wheel.schedulePod(request.pod, request.pod.nextCheckNanos);
     }
@@ -136,7 +130,7 @@ final class StragglerMonitor {
         silence.recordSilence(
                 Math.max(silence.getSilenceNanos(clock), silenceNanos),
                 clock.getMonotonicNanos(),
-                Math.max(silence.getRemainingNanos(clock), UNREAD_UNAVAILABLE_NANOS),
+                Math.max(silence.getRemainingNanos(clock), RunningClock.MAX_GAP_NANOS),
                 clock);
         if (pod.queue != null) {
             wheel.schedulePod(pod, clock.getNanos());
@@ -154,7 +148,8 @@ final class StragglerMonitor {
             }
             applyTimeouts(exchange, handle);
         }
-        if (!request.isNeeded() && ageNanos >= ABANDON_NANOS) {
+        // Cancelling sooner would cost an HTTP/1.1 connection, and delay the permit.
+        if (!request.isNeeded() && ageNanos >= SILENCE_NANOS) {
             cancelExchange(exchange, handle, outcomes::discardWaiter);
             return;
         }

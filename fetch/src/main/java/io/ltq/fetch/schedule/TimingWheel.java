@@ -1,6 +1,6 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.ltq.fetch.FetchTimes.MIN_TICK_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -11,7 +11,6 @@ import java.util.stream.Stream;
  * schedules itself again; so a timer is never cancelled or postponed, and most requests do not touch the wheel.
  */
 final class TimingWheel {
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
     /** Spans two seconds, by when the permits of a typical visit are free and its pod can be dropped. */
     private static final int BUCKET_COUNT = 512;
 
@@ -21,7 +20,7 @@ final class TimingWheel {
 
     /** Makes {@code pod} due at {@code timeNanos}, rounded up to a tick, unless it is due earlier. */
     void schedulePod(Pod pod, long timeNanos) {
-        long tick = Math.min(Math.max(timeNanos / TICK_NANOS, currentTick) + 1, currentTick + BUCKET_COUNT - 1);
+        long tick = Math.min(Math.max(timeNanos / MIN_TICK_NANOS, currentTick) + 1, currentTick + BUCKET_COUNT - 1);
         if (pod.dueTick < currentTick || tick < pod.dueTick) {
             pod.dueTick = tick;
             getBucket(tick).add(pod);
@@ -30,12 +29,12 @@ final class TimingWheel {
 
     /** Makes sure that {@code pod} is due within the wheel's span. */
     void schedulePod(Pod pod) {
-        schedulePod(pod, (currentTick + BUCKET_COUNT) * TICK_NANOS);
+        schedulePod(pod, (currentTick + BUCKET_COUNT) * MIN_TICK_NANOS);
     }
 
     /** Advances by one tick and adds its pods to {@code duePods}. Returns false if {@code nowNanos} is in the current tick. */
     boolean pollDuePods(long nowNanos, List<Pod> duePods) {
-        if (currentTick >= nowNanos / TICK_NANOS) {
+        if (currentTick >= nowNanos / MIN_TICK_NANOS) {
             return false;
         }
         ArrayDeque<Pod> bucket = getBucket(++currentTick);

@@ -1,5 +1,6 @@
 package io.ltq.fetch.cache;
 
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,7 +57,7 @@ class ResponseCacheTest implements TimeSource {
     void freesExpiredResponses() {
         storeDocument(cache, "/doc", 1000);
         while (nowNanos < SECONDS.toNanos(30)) {
-            nowNanos += RunningClock.MAX_TICK_NANOS;
+            nowNanos += MAX_TICK_NANOS;
             clock.beginTick();
             cache.evictResponses();
         }

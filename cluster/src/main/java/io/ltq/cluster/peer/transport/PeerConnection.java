@@ -6,7 +6,7 @@ import static io.ltq.cluster.ClusterTimes.TICK_INTERVAL;
 
 import io.ltq.cluster.Member;
 import io.ltq.engine.spi.FetchPriority;
-import io.ltq.fetch.http.congestion.NetworkTimes;
+import io.ltq.fetch.FetchTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -74,7 +74,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
     public long getFaultDelayNanos() {
         // A round trip within the transit time is ordinary queueing on a loaded node.
         long roundTripNanos = pathDelay.getRoundTripNanos();
-        return Math.max(getStallNanos(), roundTripNanos < NetworkTimes.TRANSIT_NANOS ? 0 : roundTripNanos);
+        return Math.max(getStallNanos(), roundTripNanos < FetchTimes.TRANSIT_NANOS ? 0 : roundTripNanos);
     }
 
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */

@@ -1,9 +1,9 @@
 package io.ltq.fetch.http.congestion;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.REVIEW_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.SURPLUS_IDLE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.TRANSIT_NANOS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.SURPLUS_IDLE_NANOS;
+import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +21,6 @@ public final class AcceptQueueMonitor {
     /** Applies after a backlog, so that the waiting requests do not cause the next. */
     static final int MAX_UNACCEPTED_COUNT = 48;
 
-    private static final long EVIDENCE_LIFETIME_NANOS = SECONDS.toNanos(5);
-
-    /** The last connections of a backlog may have gone to stalled pods, and then nothing shows their accept. */
-    private static final long MAX_REMAINDER_AGE_NANOS = SECONDS.toNanos(10);
-
     private static final int MAX_ENTRY_COUNT = 4096;
 
     /** The first request of a connection. */
@@ -42,13 +37,13 @@ public final class AcceptQueueMonitor {
     private final List<Entry> entries = new ArrayList<>();
 
     private long latestAnsweredSentNanos = -1;
-    private long lastBacklogNanos = -EVIDENCE_LIFETIME_NANOS;
+    private long lastBacklogNanos = -SILENCE_NANOS;
     private long nextProbeNanos;
     private int releasedCount;
 
     /** Records the first request of a connection that is not known to be accepted. */
     public Entry recordFirstRequest(long sentNanos) {
-        nextProbeNanos = sentNanos + REVIEW_NANOS;
+        nextProbeNanos = sentNanos + TRANSIT_NANOS;
         Entry entry = new Entry(sentNanos);
         if (entries.size() < MAX_ENTRY_COUNT) {
             entries.add(entry);
@@ -84,7 +79,7 @@ public final class AcceptQueueMonitor {
     }
 
     public boolean hadRecentBacklog(long nowNanos) {
-        return hadBacklogWithin(EVIDENCE_LIFETIME_NANOS, nowNanos);
+        return hadBacklogWithin(SILENCE_NANOS, nowNanos);
     }
 
     public boolean hadBacklogWithin(long periodNanos, long nowNanos) {
@@ -92,7 +87,7 @@ public final class AcceptQueueMonitor {
         return nowNanos - lastBacklogNanos < periodNanos;
     }
 
-    /** Returns how many connection attempts may be in progress. One is allowed per review, to refute a wrongly inferred backlog. */
+    /** Returns how many connection attempts may be in progress. One is allowed per transit time, to refute a wrongly inferred backlog. */
     public int getAttemptLimit(long nowNanos) {
         return hadRecentBacklog(nowNanos)
                 ? Math.max(MAX_UNACCEPTED_COUNT - entries.size(), nowNanos >= nextProbeNanos ? 1 : 0)
@@ -107,14 +102,14 @@ public final class AcceptQueueMonitor {
     }
 
     private boolean updateBacklog(long nowNanos) {
-        // A backlog lasts until the last of its connections is accepted.
+        // A backlog lasts until the last of its connections is accepted, which a stalled pod never shows.
         boolean hasRemainder = !entries.isEmpty()
                 && entries.get(0).sentNanos <= lastBacklogNanos
-                && nowNanos - entries.get(0).sentNanos < MAX_REMAINDER_AGE_NANOS;
+                && nowNanos - entries.get(0).sentNanos < GRACE_NANOS;
         int minLength = hasRemainder ? 1 : MIN_BACKLOG_LENGTH;
         boolean hasBacklog = entries.size() >= minLength
                 && latestAnsweredSentNanos - entries.get(minLength - 1).sentNanos >= 2 * TRANSIT_NANOS
-                && nowNanos - latestAnsweredSentNanos < EVIDENCE_LIFETIME_NANOS;
+                && nowNanos - latestAnsweredSentNanos < SILENCE_NANOS;
         if (hasBacklog) {
             lastBacklogNanos = nowNanos;
         }

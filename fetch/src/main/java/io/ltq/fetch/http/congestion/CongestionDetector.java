@@ -1,7 +1,7 @@
 package io.ltq.fetch.http.congestion;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.LATE_NANOS;
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 /**
  * Detects a queue in this process's own network path: responses still arrive, but all of them late, whatever their origin.

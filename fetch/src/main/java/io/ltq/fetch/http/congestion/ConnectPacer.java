@@ -1,6 +1,6 @@
 package io.ltq.fetch.http.congestion;
 
-import static io.ltq.fetch.http.congestion.NetworkTimes.SILENCE_NANOS;
+import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
