@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterCertificates(Path directory) {
     private static final Duration VALIDITY = Duration.ofDays(3650);
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
 
     /**
      * Writes a new authority and one member certificate. The authority's key is discarded, so that no further
@@ -124,11 +123,11 @@ public record ClusterCertificates(Path directory) {
     }
 
     private static X509Bundle issueMemberCertificate() throws IOException {
-        Instant now = Instant.now();
+        // A machine whose clock is behind must accept the certificates too.
         CertificateBuilder template = new CertificateBuilder()
                 .rsa2048()
-                .notBefore(now.minus(MAX_CLOCK_SKEW))
-                .notAfter(now.plus(VALIDITY));
+                .notBefore(Instant.EPOCH)
+                .notAfter(Instant.now().plus(VALIDITY));
         try {
             X509Bundle authority = template.copy()
                     .subject("CN=ltq cluster authority")

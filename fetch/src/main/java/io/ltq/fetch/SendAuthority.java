@@ -9,6 +9,9 @@ public interface SendAuthority {
     /** The number of requests that a pod may receive in any second. */
     int POD_PERMIT_COUNT = 10;
 
+    /** For how long an arrival counts at its pod: a second, and a margin for a clock that is slow or counts whole milliseconds. */
+    long WINDOW_NANOS = 1_005_000_000L;
+
     /** Enough shards that rendezvous hashing gives 60 nodes shares with a standard deviation of 3%. */
     int SHARD_COUNT = 1 << 16;
 

@@ -117,7 +117,7 @@ final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         Future.join(httpServers.stream()
-                        .map(server -> server.shutdown(ClusterTimes.CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                        .map(server -> server.shutdown(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
                         .toList())
                 .otherwiseEmpty()
                 .await();

@@ -111,7 +111,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         BookieCatchUp catchUp = new BookieCatchUp(bookie.getRestartGuard(), copier, catalog, bookie::listCurrentDisks);
 
         executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
-        executors.repeatTask("catch-up", BookieCatchUp.INTERVAL, catchUp::runNextComparison);
+        executors.repeatTask("catch-up", ClusterTimes.RETRY_INTERVAL, catchUp::runComparisons);
         executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, rotation::maintainLedgers);
         executors.repeatTask("repair", LedgerCatalog.POLL_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
         executors.repeatTask("retention", LedgerCatalog.POLL_INTERVAL, () -> {

@@ -28,19 +28,17 @@ final class LogExecutors implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogExecutors.class);
     private static final int MAX_READ_THREADS = 32;
     private static final int MAX_QUEUED_READS = 4096;
-    private static final int IDLE_TIMEOUT_SECONDS = 10;
 
     private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor readPool = new ThreadPoolExecutor(
             MAX_READ_THREADS,
             MAX_READ_THREADS,
-            IDLE_TIMEOUT_SECONDS,
+            0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_READS),
             createThreadFactory("read"));
 
     LogExecutors() {
-        readPool.allowCoreThreadTimeOut(true);
         executors.add(readPool);
     }
 
@@ -92,7 +90,7 @@ final class LogExecutors implements Closeable {
         executors.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService executor : executors) {
-                executor.awaitTermination(ClusterTimes.CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+                executor.awaitTermination(ClusterTimes.SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -2,6 +2,7 @@ package io.ltq.cluster.log;
 
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.log.bookie.BookieConfig;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,6 @@ public record LogStoreConfig(
     public static final int PORT_COUNT = BookieConfig.PORT_COUNT;
     public static final int DEFAULT_COPY_COUNT = 3;
     public static final Duration DEFAULT_RETENTION = Duration.ofMinutes(5);
-    private static final Duration MIN_RETENTION = Duration.ofSeconds(1);
     private static final int MAX_FIRST_PORT = 65_536 - PORT_COUNT;
 
     public LogStoreConfig {
@@ -39,8 +39,10 @@ public record LogStoreConfig(
         if (copyCount < 1 || copyCount > DEFAULT_COPY_COUNT) {
             throw new IllegalArgumentException("copyCount must be in [1, 3], got " + copyCount);
         }
-        if (retention.compareTo(MIN_RETENTION) < 0) {
-            throw new IllegalArgumentException("retention must be at least 1 s, got " + retention.toMillis() + " ms");
+        // The cluster clock, which dates results, advances once per poll.
+        if (retention.compareTo(LedgerCatalog.POLL_INTERVAL) < 0) {
+            throw new IllegalArgumentException("retention must be at least " + LedgerCatalog.POLL_INTERVAL.toSeconds()
+                    + " s, got " + retention.toMillis() + " ms");
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.coordinator.CoordinatorAddress;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.engine.spi.TimeSource;
@@ -33,11 +34,9 @@ final class CoordinatorSessions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorSessions.class);
     private static final ThreadFactory CLOSING_THREADS = new DefaultThreadFactory("ltq-session-close", true);
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(100);
-    private static final Duration SHORT_RECONNECT_DELAY = Duration.ofMillis(300);
-    private static final Duration LONG_RECONNECT_DELAY = Duration.ofSeconds(2);
 
-    /** Enough quick attempts to span an election. */
-    private static final int SHORT_RECONNECT_COUNT = 30;
+    /** The pause grows with each of this many attempts, which together outlast an election. */
+    private static final int MAX_BACKOFF_FACTOR = 20;
 
     private final CoordinatorClients clients;
     private final Executor membershipThread;
@@ -121,11 +120,11 @@ final class CoordinatorSessions implements AutoCloseable {
             if (client != null || time.getNanos() - nextAttemptNanos < 0) {
                 return;
             }
-            if (++attemptCount == SHORT_RECONNECT_COUNT) {
+            if (++attemptCount == MAX_BACKOFF_FACTOR) {
                 LOG.warn("Coordinator {} is unreachable, has no quorum or uses other certificates", address);
             }
-            Duration delay = attemptCount < SHORT_RECONNECT_COUNT ? SHORT_RECONNECT_DELAY : LONG_RECONNECT_DELAY;
-            nextAttemptNanos = time.getNanos() + delay.toNanos();
+            nextAttemptNanos = time.getNanos()
+                    + Math.min(attemptCount, MAX_BACKOFF_FACTOR) * ClusterTimes.RETRY_INTERVAL.toNanos();
             try {
                 client = createClient();
             } catch (IOException e) {

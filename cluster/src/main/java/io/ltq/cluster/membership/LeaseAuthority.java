@@ -4,7 +4,6 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * under its layout. The membership thread writes; any thread reads.
  */
 final class LeaseAuthority implements SendAuthority {
-    /** Covers monotonic clocks whose rates differ by up to 0.2% over a successor's wait. */
-    private static final long CLOCK_DRIFT_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
 
     private record Lease(PermitTable table, long expiryNanos) {}
 
@@ -79,9 +76,8 @@ final class LeaseAuthority implements SendAuthority {
     }
 
     /** Records a renewal that the coordinators accepted under the view of {@code leasedTable}. */
-    void extendLease(PermitTable leasedTable, long nominalExpiryNanos, long nowNanos) {
+    void extendLease(PermitTable leasedTable, long expiryNanos, long nowNanos) {
         Lease previous = lease;
-        long expiryNanos = nominalExpiryNanos - CLOCK_DRIFT_MARGIN_NANOS;
         if (revoked || (previous != null && expiryNanos - previous.expiryNanos() < 0)) {
             return;
         }

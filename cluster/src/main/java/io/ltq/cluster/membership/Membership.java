@@ -3,14 +3,11 @@ package io.ltq.cluster.membership;
 import io.ltq.cluster.Member;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the cluster. Thread-safe; no method blocks. */
 public interface Membership extends SendAuthority {
-    /** How long a call of {@link #reportUnreachable} counts. */
-    Duration REPORT_LIFETIME = Duration.ofMillis(600);
 
     Member getSelf();
 

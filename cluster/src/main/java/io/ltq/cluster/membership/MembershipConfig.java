@@ -1,5 +1,6 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 
@@ -15,14 +16,14 @@ public record MembershipConfig(Duration lease, Duration removalTimeout, int stan
     public static final MembershipConfig DEFAULT =
             new MembershipConfig(Duration.ofMillis(800), Duration.ofMillis(1500), 3);
 
-    private static final int MIN_LEASE_MS = 100;
     private static final int RENEWALS_PER_LEASE = 4;
     private static final int MAX_STANDBY_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
 
     public MembershipConfig {
-        if (lease.toMillis() < MIN_LEASE_MS) {
-            throw new IllegalArgumentException(
-                    "the lease must be at least " + MIN_LEASE_MS + " ms, got " + lease.toMillis());
+        // A shorter lease would end between two checks of the peers.
+        if (lease.compareTo(ClusterTimes.TICK_INTERVAL) < 0) {
+            throw new IllegalArgumentException("the lease must be at least " + ClusterTimes.TICK_INTERVAL.toMillis()
+                    + " ms, got " + lease.toMillis());
         }
         if (removalTimeout.compareTo(lease) < 0) {
             throw new IllegalArgumentException("the removal timeout must be at least the lease of " + lease.toMillis()

@@ -5,6 +5,7 @@ import io.ltq.cluster.membership.ViewPlanner.Proposal;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.balance.ShardDemand;
 import io.ltq.cluster.membership.balance.ShardPlanner;
+import io.ltq.cluster.membership.view.ClockDrift;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.MemberState;
@@ -163,7 +164,8 @@ final class MembershipProtocol {
             lateRenewals.recordRenewal(startNanos, time.getNanos());
             slowNetwork.recordRenewal(time.getNanos() - startNanos);
             if (accepted) {
-                authority.extendLease(table, startNanos + leaseNanos, time.getNanos());
+                authority.extendLease(
+                        table, startNanos + leaseNanos - ClockDrift.computeMarginNanos(leaseNanos), time.getNanos());
             } else if (view.equals(getView())) {
                 // While the view keeps changing, a slow member might otherwise have no write accepted and look silent.
                 if (self != null) {

@@ -83,6 +83,6 @@ final class PartitionResolver {
     }
 
     private void expireReports(long nowNanos) {
-        reports.values().removeIf(series -> nowNanos - series.lastNanos() > Membership.REPORT_LIFETIME.toNanos());
+        reports.values().removeIf(series -> nowNanos - series.lastNanos() > ClusterTimes.SIGNAL_LIFETIME.toNanos());
     }
 }

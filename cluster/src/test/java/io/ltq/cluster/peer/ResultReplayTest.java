@@ -2,6 +2,7 @@ package io.ltq.cluster.peer;
 
 import static io.ltq.cluster.peer.PeerTestCluster.ORIGIN;
 import static io.ltq.cluster.peer.PeerTestCluster.TIMEOUT;
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
-import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.PeerTestCluster.Node;
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.replay.RetainedSession;
@@ -196,7 +196,7 @@ class ResultReplayTest {
 
         assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
                 .isEqualTo(1);
-        nowNanos.set(ClusterTimes.TAKEOVER_RETENTION.multipliedBy(2).toNanos());
+        nowNanos.set(2 * QUERY_LIFETIME_NANOS);
         assertThat(readAcceptedAtNanos(fetcher, original.withAcceptedAtNanos(2)))
                 .isEqualTo(2);
         await().atMost(TIMEOUT).until(() -> ownerPods.openSessionCount.get() == 0);

@@ -1,12 +1,12 @@
 package io.ltq.fetch.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
-import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
@@ -32,6 +32,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class CacheRefresher {
     private static final int DEMAND_PER_REFRESH = 40;
     private static final int MAX_DOCUMENT_COUNT = 50_000;
+
+    /** For how long after its last use a document is refreshed. */
+    private static final long RETENTION_NANOS = MINUTES.toNanos(4);
 
     private static final long MIN_LIFETIME_NANOS = SECONDS.toNanos(5);
 
@@ -107,7 +110,7 @@ final class CacheRefresher {
         }
         while (!scheduledEntries.isEmpty() && scheduledEntries.element().dueNanos <= nowNanos) {
             Entry entry = scheduledEntries.remove();
-            if (nowNanos - entry.lastUseNanos < FetchConfig.CACHE_IDLE_TIMEOUT.toNanos()
+            if (nowNanos - entry.lastUseNanos < RETENTION_NANOS
                     && refreshCountInSecond < demand.getDemandPerSecond() / DEMAND_PER_REFRESH) {
                 refreshCountInSecond++;
                 startRefresh(entry);

@@ -1,7 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
@@ -17,8 +15,6 @@ import java.util.Arrays;
  * requests can still arrive, on which the pod's next owner relies. Confined to the pod's event loop.
  */
 final class PermitLimiter {
-    /** One second, plus a margin for a pod whose clock is slightly slow or counts whole milliseconds. */
-    static final long RELEASE_DELAY_NANOS = MILLISECONDS.toNanos(1005);
 
     private static final int TYPICAL_ARRIVAL_COUNT = 6;
 
@@ -32,7 +28,7 @@ final class PermitLimiter {
     private int inTransitCount;
 
     /** The mean time from the write of an answered request until its arrival was known. */
-    private long meanArrivalNanos = RELEASE_DELAY_NANOS / 10;
+    private long meanArrivalNanos = SendAuthority.WINDOW_NANOS / 10;
 
     /** {@code requestRate} scales all permit counts, if it is not {@link SendAuthority#POD_PERMIT_COUNT}. */
     PermitLimiter(int requestRate) {
@@ -91,13 +87,13 @@ final class PermitLimiter {
 
     /** Returns the mean time between requests when all permits are in constant use. */
     long getSendIntervalNanos() {
-        return (RELEASE_DELAY_NANOS + meanArrivalNanos) / requestRate;
+        return (SendAuthority.WINDOW_NANOS + meanArrivalNanos) / requestRate;
     }
 
     /** Returns the earliest time at which another permit can become usable without a call of {@link #recordArrival}. */
     long getNextReleaseNanos(long nowNanos) {
         releasePermits(nowNanos);
-        long releaseNanos = (arrivedCount == 0 ? nowNanos : arrivalTimes[0]) + RELEASE_DELAY_NANOS;
+        long releaseNanos = (arrivedCount == 0 ? nowNanos : arrivalTimes[0]) + SendAuthority.WINDOW_NANOS;
         int futureCount = countFutureArrivals(nowNanos);
         return futureCount == 0 ? releaseNanos : Math.min(releaseNanos, arrivalTimes[arrivedCount - futureCount]);
     }
@@ -134,7 +130,7 @@ final class PermitLimiter {
 
     private void releasePermits(long nowNanos) {
         int count = 0;
-        while (count < arrivedCount && arrivalTimes[count] + RELEASE_DELAY_NANOS <= nowNanos) {
+        while (count < arrivedCount && arrivalTimes[count] + SendAuthority.WINDOW_NANOS <= nowNanos) {
             count++;
         }
         if (count > 0) {

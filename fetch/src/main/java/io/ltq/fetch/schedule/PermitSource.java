@@ -91,8 +91,7 @@ final class PermitSource {
             if (sentNanos - knownNanos >= MAX_TICK_NANOS) {
                 applyDueSamples(nowNanos);
                 samples.add(new Sample(
-                        sentNanos,
-                        nowNanos + Math.max(0, caughtUpNanos - nowNanos) + PermitLimiter.RELEASE_DELAY_NANOS));
+                        sentNanos, nowNanos + Math.max(0, caughtUpNanos - nowNanos) + SendAuthority.WINDOW_NANOS));
             }
         }
 

@@ -23,8 +23,7 @@ final class StragglerMonitor {
     private static final int UNAVAILABLE_FAILURE_COUNT = 3;
 
     /** Until the permits of the requests that timed out are free again. */
-    private static final long UNAVAILABLE_NANOS =
-            SendAuthority.FORWARDING_BOUND_NANOS + PermitLimiter.RELEASE_DELAY_NANOS;
+    private static final long UNAVAILABLE_NANOS = SendAuthority.FORWARDING_BOUND_NANOS + SendAuthority.WINDOW_NANOS;
 
     /** A request whose timeout awaits a probe is checked again after this fraction of the time since it was due. */
     private static final int RECHECK_DIVISOR = 8;

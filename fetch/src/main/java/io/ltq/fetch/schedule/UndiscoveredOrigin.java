@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,8 +39,8 @@ final class UndiscoveredOrigin {
     final Set<String> probedUrls = new HashSet<>();
 
     Arrival recordRequest(DocumentUrl url, long nowNanos) {
-        arrivals.removeIf(arrival ->
-                arrival.bounded && arrival.latestArrivalNanos + PermitLimiter.RELEASE_DELAY_NANOS <= nowNanos);
+        arrivals.removeIf(
+                arrival -> arrival.bounded && arrival.latestArrivalNanos + SendAuthority.WINDOW_NANOS <= nowNanos);
         Arrival arrival = new Arrival(url);
         arrivals.add(arrival);
         return arrival;

@@ -1,6 +1,7 @@
 package io.ltq.cluster.log.bookie;
 
 import com.google.common.util.concurrent.Futures;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.engine.spi.TimeSource;
 import java.io.File;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.EntryLogRotation;
@@ -27,7 +27,6 @@ import org.apache.bookkeeper.bookie.SortedLedgerStorage;
  * ledgers. See journal/retention.md. One thread at a time calls an instance.
  */
 final class IdleCheckpointer {
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     // Version 6 of BookKeeper's journal format. A padding record is this tag, a length, and that many bytes.
     private static final int JOURNAL_HEADER_BYTES = 512;
@@ -56,7 +55,7 @@ final class IdleCheckpointer {
 
     /** Takes a checkpoint if one journal file has been current for a whole interval. */
     void checkpointIfDue() throws IOException {
-        if (clock.getNanos() - lastCheckNanos < INTERVAL_NANOS) {
+        if (clock.getNanos() - lastCheckNanos < ClusterTimes.LOG_SEGMENT_DURATION.toNanos()) {
             return;
         }
         lastCheckNanos = clock.getNanos();

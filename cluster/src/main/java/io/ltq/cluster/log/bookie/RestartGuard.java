@@ -5,13 +5,14 @@ import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restarted bookie from answering for what its disk may have lost. {@link DiskIdentity} cannot recognize a copy
@@ -30,7 +31,7 @@ public final class RestartGuard {
     }
 
     private final LedgerCatalog catalog;
-    private final BlockingQueue<Comparison> comparisons = new LinkedBlockingQueue<>();
+    private final Queue<Comparison> comparisons = new ConcurrentLinkedQueue<>();
     private volatile Set<Long> fencedLedgerIds = Set.of();
     private volatile Map<Long, UnclosedLedger> unclosedLedgers = Map.of();
 
@@ -96,8 +97,8 @@ public final class RestartGuard {
         }
     }
 
-    public Comparison awaitComparison() throws InterruptedException {
-        return comparisons.take();
+    public @Nullable Comparison pollComparison() {
+        return comparisons.poll();
     }
 
     /**

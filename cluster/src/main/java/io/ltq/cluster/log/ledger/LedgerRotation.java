@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class LedgerRotation implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerRotation.class);
-    private static final long MAX_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(20);
     /** Every entry has 4 bytes of directory per slot. */
     private static final int TARGET_SLOT_COUNT = 1024;
 
@@ -101,6 +100,7 @@ public final class LedgerRotation implements Closeable {
             lastRenewalNanos = nowNanos;
         }
         writers.forEach(this::removeIfDone);
+        writers.forEach(LedgerWriter::confirmLastCommit);
         notifyRestartedBookies();
         if (!isClosed && isRotationDue(nowNanos) && client.canCreateLedger()) {
             rotateLedger(nowNanos);
@@ -162,7 +162,9 @@ public final class LedgerRotation implements Closeable {
         }
         return writer.getSlotCount() >= TARGET_SLOT_COUNT
                 || nowNanos - segmentStartNanos
-                        >= Math.min(MAX_SEGMENT_NANOS, context.retention().toNanos() / 2);
+                        >= Math.min(
+                                ClusterTimes.LOG_SEGMENT_DURATION.toNanos(),
+                                context.retention().toNanos() / 2);
     }
 
     private void rotateLedger(long nowNanos) {
@@ -199,7 +201,7 @@ public final class LedgerRotation implements Closeable {
                     .thenCompose(ignored -> writer.getHandle().closeAsync()));
         }
         CompletableFuture.allOf(closes.toArray(CompletableFuture<?>[]::new))
-                .orTimeout(ClusterTimes.CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .orTimeout(ClusterTimes.SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(cause -> null)
                 .join();
     }

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -34,11 +33,6 @@ final class LedgerWriter {
     /** A query id has 16 bits for the slot. Ledgers are replaced long before, unless ZooKeeper is unreachable. */
     private static final int MAX_SLOT_COUNT = 1 << 14;
 
-    /** Long enough that a busy writer's next commit makes the confirming entry unnecessary. */
-    private static final long CONFIRMATION_DELAY_MILLIS = 100;
-
-    private static final long RESCHEDULE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
     private record Commit(CompletableFuture<Void> write, int byteCount, List<CompletableFuture<Void>> completions) {}
 
     private final WriteAdvHandle handle;
@@ -50,7 +44,7 @@ final class LedgerWriter {
     // Guarded by this.
     private final CommitPacer pacer;
     private List<Runnable> commands = new ArrayList<>();
-    private @Nullable ScheduledFuture<?> scheduledCommit;
+    private boolean isCommitScheduled;
     private boolean isIdle = true;
     private boolean isSealed;
     private int slotCount;
@@ -60,7 +54,7 @@ final class LedgerWriter {
     private final EntryPacker packer = new EntryPacker();
     private final Queue<Commit> commitsInFlight = new ArrayDeque<>();
     private int inFlightBytes;
-    private int commitCount;
+    private boolean hasRecentCommit;
     private boolean needsConfirmation;
 
     LedgerWriter(WriteAdvHandle handle, LedgerOwner owner, WriterContext context, long leaseStartNanos) {
@@ -160,12 +154,10 @@ final class LedgerWriter {
         }
         commands.add(command);
         isIdle = false;
-        long delayNanos = pacer.getDelayNanos(context.clock().getNanos());
-        // The margin keeps a commit that is due at practically the same time from being rescheduled.
-        if (scheduledCommit == null
-                || (scheduledCommit.getDelay(TimeUnit.NANOSECONDS) > delayNanos + RESCHEDULE_MARGIN_NANOS
-                        && scheduledCommit.cancel(false))) {
-            scheduledCommit = context.commitThread().schedule(this::runCommands, delayNanos, TimeUnit.NANOSECONDS);
+        if (!isCommitScheduled) {
+            isCommitScheduled = true;
+            long delayNanos = pacer.getDelayNanos(context.clock().getNanos());
+            context.commitThread().schedule(this::runCommands, delayNanos, TimeUnit.NANOSECONDS);
         }
         return true;
     }
@@ -173,7 +165,7 @@ final class LedgerWriter {
     private synchronized List<Runnable> takeCommands() {
         List<Runnable> taken = commands;
         commands = new ArrayList<>();
-        scheduledCommit = null;
+        isCommitScheduled = false;
         pacer.recordCommit(context.clock().getNanos());
         return taken;
     }
@@ -213,7 +205,7 @@ final class LedgerWriter {
         }
         context.counters().entries().add(writes.size());
         inFlightBytes += byteCount;
-        commitCount++;
+        hasRecentCommit = true;
         CompletableFuture<Void> write = CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
         commitsInFlight.add(new Commit(write, byteCount, completions));
         write.whenCompleteAsync((result, cause) -> acknowledgeCommits(), context.commitThread());
@@ -238,25 +230,23 @@ final class LedgerWriter {
             commit.completions().forEach(completion -> completion.complete(null));
         }
         commitChanges();
-        if (updateIdleState() && needsConfirmation) {
-            int idleCommitCount = commitCount;
-            context.commitThread()
-                    .schedule(
-                            () -> confirmLastCommit(idleCommitCount), CONFIRMATION_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-        }
+        updateIdleState();
     }
 
-    /** Readers learn that an entry is durable only from a later entry, so an idle writer adds an empty one. */
-    private void confirmLastCommit(int idleCommitCount) {
-        if (commitCount == idleCommitCount && updateIdleState() && needsConfirmation) {
-            needsConfirmation = false;
-            writeCommit();
-            updateIdleState();
-        }
+    /** Readers learn that an entry is durable only from a later one, so this adds an empty one if none was written since the last call. */
+    void confirmLastCommit() {
+        context.commitThread().execute(() -> {
+            if (!hasRecentCommit && updateIdleState() && needsConfirmation) {
+                needsConfirmation = false;
+                writeCommit();
+                updateIdleState();
+            }
+            hasRecentCommit = false;
+        });
     }
 
     private synchronized boolean updateIdleState() {
-        isIdle = scheduledCommit == null && commitsInFlight.isEmpty();
+        isIdle = !isCommitScheduled && commitsInFlight.isEmpty();
         return isIdle;
     }
 }

@@ -1,5 +1,8 @@
 package io.ltq.cluster.log.ledger;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -26,7 +29,7 @@ public final class LogReader {
     private final AsyncCache<EntryKey, byte[]> entryCache = Caffeine.newBuilder()
             .executor(Runnable::run)
             .scheduler(Scheduler.systemScheduler())
-            .expireAfterWrite(ClusterTimes.TAKEOVER_RETENTION)
+            .expireAfterWrite(QUERY_LIFETIME_NANOS, NANOSECONDS)
             .maximumWeight(MAX_CACHED_BYTES)
             .weigher((EntryKey key, byte[] bytes) -> bytes.length)
             .buildAsync();

@@ -3,7 +3,6 @@ package io.ltq.cluster.log.maintenance;
 import io.ltq.cluster.log.bookie.RestartGuard;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -14,11 +13,9 @@ import org.apache.bookkeeper.versioning.Versioned;
 
 /**
  * Serves the comparisons that this node's {@link RestartGuard} requests. One succeeds only if every other bookie of the
- * ledger answers or has lost its disk for good. One thread calls {@link #runNextComparison}, which blocks.
+ * ledger answers or has lost its disk for good. One thread calls {@link #runComparisons}, which blocks.
  */
 public final class BookieCatchUp {
-    /** The pause between two calls of {@link #runNextComparison}. */
-    public static final Duration INTERVAL = Duration.ofMillis(10);
 
     private final RestartGuard guard;
     private final LedgerCopier copier;
@@ -34,18 +31,19 @@ public final class BookieCatchUp {
         this.currentDisks = currentDisks;
     }
 
-    /** Waits for a request and serves it. After a failure, the next attempt to recover the ledger repeats the request. */
-    public void runNextComparison() {
-        try {
-            RestartGuard.Comparison comparison = guard.awaitComparison();
-            // An open ledger must not be fenced, and the end of a closed one is known.
-            catalog.findLedger(comparison.ledgerId())
-                    .map(Versioned::getValue)
-                    .filter(ledger -> ledger.getState() == LedgerMetadata.State.IN_RECOVERY)
-                    .ifPresent(ledger -> compareCopies(comparison, ledger));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+    /** Serves the pending requests. After a failure, the next attempt to recover the ledger repeats the request. */
+    public void runComparisons() {
+        for (RestartGuard.Comparison next = guard.pollComparison(); next != null; next = guard.pollComparison()) {
+            runComparison(next);
         }
+    }
+
+    private void runComparison(RestartGuard.Comparison comparison) {
+        // An open ledger must not be fenced, and the end of a closed one is known.
+        catalog.findLedger(comparison.ledgerId())
+                .map(Versioned::getValue)
+                .filter(ledger -> ledger.getState() == LedgerMetadata.State.IN_RECOVERY)
+                .ifPresent(ledger -> compareCopies(comparison, ledger));
     }
 
     private void compareCopies(RestartGuard.Comparison comparison, LedgerMetadata ledger) {

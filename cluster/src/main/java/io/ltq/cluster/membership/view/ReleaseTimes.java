@@ -1,8 +1,9 @@
 package io.ltq.cluster.membership.view;
 
+import static io.ltq.fetch.SendAuthority.ARRIVAL_BOUND_NANOS;
+import static io.ltq.fetch.SendAuthority.WINDOW_NANOS;
+
 import io.ltq.cluster.membership.view.RetiredLayout.Sender;
-import io.ltq.fetch.SendAuthority;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -13,11 +14,6 @@ import org.jspecify.annotations.Nullable;
  * durations only; each is counted from the moment this node first saw it, which can only be too late. Immutable.
  */
 final class ReleaseTimes {
-    /** For how long an arrival counts at its pod: a second, plus a margin for clock drift and timestamp resolution. */
-    private static final long WINDOW_NANOS = Duration.ofMillis(1015).toNanos();
-
-    /** For how long after its write a request may count at its pod. */
-    private static final long REQUEST_LIFETIME_NANOS = SendAuthority.ARRIVAL_BOUND_NANOS + WINDOW_NANOS;
 
     /**
      * The release of one member's permits under one layout, in three stages.
@@ -29,17 +25,17 @@ final class ReleaseTimes {
     record Release(long arrivedNanos, long inTransitNanos, long holdbackNanos) {
         static Release of(Sender sender, long nowNanos) {
             long leaseEndNanos = nowNanos + sender.remainingLeaseNanos();
-            long holdbackDurationNanos =
-                    sender.stopped() ? REQUEST_LIFETIME_NANOS : PermitTable.MAX_HOLDBACK_DURATION.toNanos();
             return new Release(
-                    leaseEndNanos - sender.reducedLeaseNanos() + WINDOW_NANOS,
-                    leaseEndNanos + REQUEST_LIFETIME_NANOS,
-                    nowNanos + holdbackDurationNanos);
+                    addWindow(leaseEndNanos - sender.reducedLeaseNanos()),
+                    addWindow(leaseEndNanos + ARRIVAL_BOUND_NANOS),
+                    sender.stopped()
+                            ? addWindow(nowNanos + ARRIVAL_BOUND_NANOS)
+                            : nowNanos + PermitTable.MAX_HOLDBACK_DURATION.toNanos());
         }
 
         /** Returns by when the requests in transit have arrived, or lie in the socket buffers of a paused server. */
         long getArrivalNanos() {
-            return inTransitNanos - WINDOW_NANOS;
+            return inTransitNanos - addWindow(0);
         }
 
         boolean isComplete(long nowNanos) {
@@ -64,7 +60,7 @@ final class ReleaseTimes {
         // A member becomes active only after some node has waited out the lost history.
         boolean hasActiveMember =
                 view.listRegistrations().stream().anyMatch(member -> member.state() == MemberState.ACTIVE);
-        long historyReleaseNanos = hasActiveMember ? nowNanos : nowNanos + leaseNanos + REQUEST_LIFETIME_NANOS;
+        long historyReleaseNanos = hasActiveMember ? nowNanos : addWindow(nowNanos + leaseNanos + ARRIVAL_BOUND_NANOS);
         initialReleaseNanos = previous == null
                 ? historyReleaseNanos
                 : selectEarlier(historyReleaseNanos, previous.initialReleaseNanos);
@@ -92,6 +88,11 @@ final class ReleaseTimes {
 
     boolean haveAllPassed(ToLongFunction<Release> timeOfRelease, long nowNanos) {
         return releases.values().stream().allMatch(release -> nowNanos - timeOfRelease.applyAsLong(release) >= 0);
+    }
+
+    /** Returns when a request that arrives at {@code arrivalNanos} has stopped counting, with the clock drift since its write. */
+    private static long addWindow(long arrivalNanos) {
+        return arrivalNanos + WINDOW_NANOS + ClockDrift.computeMarginNanos(ARRIVAL_BOUND_NANOS + WINDOW_NANOS);
     }
 
     private static long selectEarlier(long firstNanos, long secondNanos) {

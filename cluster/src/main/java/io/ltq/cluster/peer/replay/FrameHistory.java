@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer.replay;
 
-import io.ltq.cluster.ClusterTimes;
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
+
 import io.ltq.cluster.peer.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -55,12 +56,11 @@ final class FrameHistory {
         chunks.getLast().frames().writeBytes(source, startIndex, length);
     }
 
-    /** Advances the clock that dates new frames, and drops the oldest beyond {@link ClusterTimes#TAKEOVER_RETENTION} or {@code maxBytes}. */
+    /** Advances the clock that dates new frames, and drops the oldest beyond a query's lifetime or {@code maxBytes}. */
     void trimFrames(long newNowNanos, long maxBytes) {
         nowNanos = newNowNanos;
         while (!chunks.isEmpty()
-                && (capacityBytes > maxBytes
-                        || nowNanos - chunks.getFirst().createdNanos() > ClusterTimes.TAKEOVER_RETENTION.toNanos())) {
+                && (capacityBytes > maxBytes || nowNanos - chunks.getFirst().createdNanos() > QUERY_LIFETIME_NANOS)) {
             removeOldestChunk();
         }
     }

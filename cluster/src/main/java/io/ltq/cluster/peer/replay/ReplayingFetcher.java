@@ -1,10 +1,12 @@
 package io.ltq.cluster.peer.replay;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.common.primitives.Ints;
-import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.cluster.peer.transport.PeerCounters;
@@ -34,7 +36,7 @@ public final class ReplayingFetcher implements LocalFetcher {
         this.counters = counters;
         sessionsByQueryHash = Caffeine.newBuilder()
                 .ticker(ticker)
-                .expireAfterWrite(ClusterTimes.TAKEOVER_RETENTION)
+                .expireAfterWrite(QUERY_LIFETIME_NANOS, NANOSECONDS)
                 .executor(Runnable::run)
                 .maximumWeight(MAX_BYTES)
                 .weigher((Long queryHash, RetainedSession session) -> Ints.saturatedCast(session.reserveBytes()))
@@ -43,7 +45,7 @@ public final class ReplayingFetcher implements LocalFetcher {
                 .build();
     }
 
-    /** Keeps {@code session} for {@link ClusterTimes#TAKEOVER_RETENTION}, and then closes it. */
+    /** Keeps {@code session} for a query's lifetime, and then closes it. */
     public void retainSession(RetainedSession session) {
         sessionsByQueryHash.put(session.getContext().queryHash(), session);
     }

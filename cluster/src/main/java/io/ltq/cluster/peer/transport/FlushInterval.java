@@ -1,6 +1,8 @@
 package io.ltq.cluster.peer.transport;
 
-import java.time.Duration;
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.TICK_NANOS;
+
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,17 +13,12 @@ import java.util.concurrent.TimeUnit;
 final class FlushInterval {
     private static final int MAX_FLUSHES_PER_SECOND = 3000;
 
-    /** A shorter period would save little time, and make the batches of all later stages smaller. */
-    private static final long MIN_NANOS = Duration.ofMillis(10).toNanos();
-
-    private static final long MAX_NANOS = Duration.ofMillis(50).toNanos();
-
     private FlushInterval() {}
 
     /** Returns the time from {@code nowNanos} to the next flush. */
     static long getDelayNanos(int peerCount, long nowNanos) {
-        long intervalNanos =
-                Math.max(MIN_NANOS, Math.min(MAX_NANOS, TimeUnit.SECONDS.toNanos(peerCount) / MAX_FLUSHES_PER_SECOND));
+        long intervalNanos = Math.max(
+                TICK_NANOS, Math.min(MAX_TICK_NANOS, TimeUnit.SECONDS.toNanos(peerCount) / MAX_FLUSHES_PER_SECOND));
         return intervalNanos - Math.floorMod(nowNanos, intervalNanos);
     }
 }

@@ -1,5 +1,7 @@
 package io.ltq.cluster.peer.transport;
 
+import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+
 /**
  * Estimates for how long a peer's batches wait in socket buffers, in the network and for the reading event loop. The
  * smallest difference between the receiver's and the sender's clock is their offset plus the idle transit time, so any
@@ -10,8 +12,6 @@ package io.ltq.cluster.peer.transport;
 final class PathDelayEstimator {
     /** The minimum rises by 1 ms per second, which follows clock drift and a change to a longer route. */
     private static final int ELAPSED_TIME_PER_DRIFT = 1000;
-
-    private static final double AVERAGING_NANOS = 50e6;
 
     private boolean hasSample;
     private long minDifferenceNanos;
@@ -30,7 +30,8 @@ final class PathDelayEstimator {
             long elapsedNanos = receivedAtNanos - lastReceivedAtNanos;
             excessNanos = Math.max(0, differenceNanos - minDifferenceNanos - elapsedNanos / ELAPSED_TIME_PER_DRIFT);
             long previousNanos = delayNanos;
-            double gain = Math.min(1, (double) elapsedNanos / AVERAGING_NANOS);
+            // The mean spans the longest flush interval, so that it does not depend on how often the peer flushes.
+            double gain = Math.min(1, (double) elapsedNanos / MAX_TICK_NANOS);
             delayNanos = previousNanos + (long) (gain * (double) (excessNanos - previousNanos));
         }
         hasSample = true;

@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer.transport;
 
 import static io.ltq.cluster.ClusterTimes.HANDSHAKE_TIMEOUT;
+import static io.ltq.cluster.ClusterTimes.SIGNAL_LIFETIME;
 import static io.ltq.cluster.ClusterTimes.SILENCE_TIMEOUT;
 import static io.ltq.cluster.ClusterTimes.TICK_INTERVAL;
 
@@ -36,7 +37,6 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     // Timeouts count ticks, not time, so that a pause of this process does not make its peers look silent.
     private static final int HEARTBEAT_TICKS = 2;
-    private static final int STALL_TICKS = 5;
 
     private final Channel channel;
     private final TransportContext context;
@@ -79,8 +79,8 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
     private long getStallNanos() {
-        int ticks = silentTickCount;
-        return ticks < STALL_TICKS ? 0 : ticks * TICK_INTERVAL.toNanos();
+        long silenceNanos = silentTickCount * TICK_INTERVAL.toNanos();
+        return silenceNanos < SIGNAL_LIFETIME.toNanos() ? 0 : silenceNanos;
     }
 
     Optional<PeerLoad> getPeerLoad() {

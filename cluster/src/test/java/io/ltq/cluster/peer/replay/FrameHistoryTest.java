@@ -1,8 +1,8 @@
 package io.ltq.cluster.peer.replay;
 
+import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class FrameHistoryTest {
-    private static final long MAX_AGE_NANOS = ClusterTimes.TAKEOVER_RETENTION.toNanos();
+    private static final long MAX_AGE_NANOS = QUERY_LIFETIME_NANOS;
     private static final int MAX_BYTES = 256 * 1024;
 
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
