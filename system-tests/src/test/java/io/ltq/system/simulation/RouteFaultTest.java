@@ -11,6 +11,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.system.simulation.os.Host;
@@ -108,8 +109,8 @@ class RouteFaultTest {
                 List.of(origin + "/*/"), List.of(origin), List.of(), http2 ? List.of(origin) : List.of(), true);
         SendAuthority authority = new SendAuthority() {
             @Override
-            public int getPermitCount(int shard, long nowNanos) {
-                return POD_PERMIT_COUNT;
+            public PermitGrant getPermitGrant(int shard, long nowNanos) {
+                return EXCLUSIVE.getPermitGrant(shard, nowNanos);
             }
 
             @Override
