@@ -58,7 +58,8 @@ final class QueryState implements QueryHandle {
         header = logged.header();
         headerBytes = FIXED_BYTES + header.countCharacters();
         rows = new ResultRows(header.accepted().variables());
-        logged.rows().forEach(row -> rows.addRow(row.rank(), row.terms(), logged.dictionary()));
+        ResultRows.Appender appender = rows.createAppender(logged.dictionary());
+        logged.rows().forEach(row -> appender.addRow(row.rank(), row.terms()));
         durableRowCount = rows.getSize();
     }
 

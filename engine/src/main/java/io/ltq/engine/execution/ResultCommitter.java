@@ -36,6 +36,7 @@ final class ResultCommitter implements RowSink {
 
     private final QueryLog log;
     private final QueryState state;
+    private final ResultRows.Appender rows;
     private final TermDictionary dictionary;
     private final long maxRowBytes;
     private final Runnable wakeUpAction;
@@ -63,6 +64,7 @@ final class ResultCommitter implements RowSink {
         this.state = state;
         this.dictionary = dictionary;
         this.wakeUpAction = wakeUpAction;
+        rows = state.getRows().createAppender(dictionary);
         writer = new RecordWriter(dictionary);
     }
 
@@ -72,7 +74,7 @@ final class ResultCommitter implements RowSink {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED, "one row has more than " + maxRowBytes + " bytes as JSON");
         }
-        state.getRows().addRow(rank, terms, dictionary);
+        rows.addRow(rank, terms);
         writer.writeRow(rank, terms, sortKey);
         for (int position = 0; position < documentIndexes.size(); position++) {
             addSupportingDocument(documentIndexes.getInt(position));

@@ -32,15 +32,40 @@ final class ResultRows {
         this.variables = variables;
     }
 
-    synchronized void addRow(int rank, int[] sourceTerms, TermDictionary source) {
-        for (int term : sourceTerms) {
-            terms.add(
-                    term == NONE
-                            ? NONE
-                            : dictionary.internEncoded(
-                                    source.getArray(term), source.getOffset(term), source.getLength(term)));
+    /** Adds rows from one dictionary, and hashes a term that recurs in nearby rows only once. Not thread-safe. */
+    final class Appender {
+        private static final int CACHE_SIZE = 512;
+
+        private final TermDictionary source;
+        /** Pairs of a term of {@code source} and its copy. */
+        private final int[] copies = new int[2 * CACHE_SIZE];
+
+        private Appender(TermDictionary source) {
+            this.source = source;
         }
-        ranks.add(rank);
+
+        void addRow(int rank, int[] sourceTerms) {
+            synchronized (ResultRows.this) {
+                for (int term : sourceTerms) {
+                    terms.add(term == NONE ? NONE : copyTerm(term));
+                }
+                ranks.add(rank);
+            }
+        }
+
+        private int copyTerm(int term) {
+            int index = 2 * (term % CACHE_SIZE);
+            if (copies[index] != term) {
+                copies[index] = term;
+                copies[index + 1] =
+                        dictionary.internEncoded(source.getArray(term), source.getOffset(term), source.getLength(term));
+            }
+            return copies[index + 1];
+        }
+    }
+
+    Appender createAppender(TermDictionary source) {
+        return new Appender(source);
     }
 
     synchronized int getSize() {

@@ -52,7 +52,7 @@ public final class ByteSearch {
         return index;
     }
 
-    static long readLong(byte[] bytes, int index) {
+    public static long readLong(byte[] bytes, int index) {
         return (long) LONGS.get(bytes, index);
     }
 

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps IRIs, given in UTF-8, to document URLs, and tests those against {@code reachability.within}. Immutable. */
 public final class DocumentScope {
-    private static final byte[] HTTP = "http://".getBytes(UTF_8);
-    private static final byte[] HTTPS = "https://".getBytes(UTF_8);
+    // The first eight bytes of an IRI as a little-endian word, and the bits that make its scheme lower case.
+    private static final long HTTP = ByteSearch.readLong("http://\0".getBytes(UTF_8), 0);
+    private static final long HTTPS = ByteSearch.readLong("https://".getBytes(UTF_8), 0);
+    private static final long HTTP_CASE_BITS = 0x20202020L;
+    private static final long HTTPS_CASE_BITS = 0x2020202020L;
+    private static final int HTTP_LENGTH = "http://".length();
 
     /** Contains every URL. */
     public static final DocumentScope UNRESTRICTED = new DocumentScope(null);
@@ -33,10 +37,10 @@ public final class DocumentScope {
 
     /** Returns the length of an encoded term without its fragment, or 0 if it is not an http(s) IRI. */
     public static int findUrlLength(byte[] bytes, int offset, int length) {
-        if (!hasScheme(bytes, offset, length, HTTPS) && !hasScheme(bytes, offset, length, HTTP)) {
+        if (!hasHttpScheme(bytes, offset, length)) {
             return 0;
         }
-        return ByteSearch.findEither(bytes, offset + HTTP.length, offset + length, '#', '#') - offset;
+        return ByteSearch.findEither(bytes, offset + HTTP_LENGTH, offset + length, '#', '#') - offset;
     }
 
     public boolean isUnrestricted() {
@@ -53,16 +57,12 @@ public final class DocumentScope {
         return false;
     }
 
-    private static boolean hasScheme(byte[] bytes, int offset, int length, byte[] scheme) {
-        if (length <= scheme.length) {
+    private static boolean hasHttpScheme(byte[] bytes, int offset, int length) {
+        if (length <= HTTP_LENGTH) {
             return false;
         }
-        for (int index = 0; index < scheme.length; index++) {
-            byte actual = bytes[offset + index];
-            if (actual != scheme[index] && Character.toLowerCase(actual & 0xFF) != scheme[index]) {
-                return false;
-            }
-        }
-        return true;
+        long word = ByteSearch.readLong(bytes, offset);
+        return ((word | HTTP_CASE_BITS) & (-1L >>> Byte.SIZE)) == HTTP
+                || ((word | HTTPS_CASE_BITS) == HTTPS && length > Long.BYTES);
     }
 }

@@ -45,6 +45,12 @@ public final class DatasetInput {
     private final int[] row;
     private @Nullable Map<TableKey, RowTable> sharedTables;
     private Map<Node, Node> termsByPlaceholder = Map.of();
+    private PatternTable[] anyPredicateTables = NO_TABLES;
+
+    // Consecutive triples often have the same predicate.
+    private int lastPredicate = NONE;
+    private PatternTable[] lastPredicateTables = NO_TABLES;
+
     private boolean needsUrls;
     private long matchCount;
 
@@ -91,6 +97,8 @@ public final class DatasetInput {
         PatternTable[] extended = Arrays.copyOf(previous, previous.length + 1);
         extended[previous.length] = created;
         tablesByPredicate.put(predicate, extended);
+        anyPredicateTables = tablesByPredicate.get(NONE);
+        lastPredicate = NONE;
         return created;
     }
 
@@ -117,11 +125,15 @@ public final class DatasetInput {
     }
 
     public void addTriple(int subject, int predicate, int object, int documentIndex) {
-        int url = urlOfDocument.getValue(documentIndex);
-        for (PatternTable table : tablesByPredicate.get(predicate)) {
+        if (predicate != lastPredicate) {
+            lastPredicate = predicate;
+            lastPredicateTables = tablesByPredicate.get(predicate);
+        }
+        int url = needsUrls ? urlOfDocument.getValue(documentIndex) : NONE;
+        for (PatternTable table : lastPredicateTables) {
             matchCount += table.addTriple(subject, predicate, object, url, documentIndex, row) ? 1 : 0;
         }
-        for (PatternTable table : tablesByPredicate.get(NONE)) {
+        for (PatternTable table : anyPredicateTables) {
             matchCount += table.addTriple(subject, predicate, object, url, documentIndex, row) ? 1 : 0;
         }
     }
@@ -129,7 +141,7 @@ public final class DatasetInput {
     /** Returns whether {@code predicate} has patterns, and {@link PatternTable#isUnjoined} holds for all it matches. */
     public boolean isUnjoined(int term, int predicate) {
         PatternTable[] tables = tablesByPredicate.get(predicate);
-        return tables.length > 0 && areUnjoined(tables, term) && areUnjoined(tablesByPredicate.get(NONE), term);
+        return tables.length > 0 && areUnjoined(tables, term) && areUnjoined(anyPredicateTables, term);
     }
 
     /** Returns the number of rows that have entered a table on arrival. The answer cannot change while it stays the same. */

@@ -24,6 +24,11 @@ public final class PatternTable {
     /** For subject, predicate and object: the constant's id, or {@code NONE} for a variable. */
     private final int[] constants;
 
+    /** Whether every triple with the pattern's predicate matches. */
+    private final boolean isUnconditional;
+
+    private final int subjectSlot;
+    private final int objectSlot;
     private final int graphSlot;
     private final IntPredicate includesUrl;
 
@@ -49,6 +54,14 @@ public final class PatternTable {
                 .toArray();
         this.graphSlot = pattern.graph().slot();
         this.includesUrl = includesUrl;
+        this.subjectSlot = slots[0];
+        this.objectSlot = slots[2];
+        this.isUnconditional = constants[0] == NONE
+                && constants[1] != NONE
+                && constants[2] == NONE
+                && subjectSlot != objectSlot
+                && graphSlot == GraphScope.MERGED
+                && pattern.graph().documentUrls() == null;
     }
 
     public TriplePattern getPattern() {
@@ -81,8 +94,8 @@ public final class PatternTable {
     /** Adds the solution of one of those triples, built in {@code row}. */
     public void replayTriple(int[] row) {
         requireNonNull(deferredTriples).replayTriple((subject, object, documentIndex) -> {
-            bindSlot(slots[0], subject, row);
-            bindSlot(slots[2], object, row);
+            bindSlot(subjectSlot, subject, row);
+            bindSlot(objectSlot, object, row);
             addRow(row, documentIndex);
         });
     }
@@ -104,20 +117,27 @@ public final class PatternTable {
 
     /** Adds the triple's solution, built in {@code row}, and returns whether the table has a new row. */
     boolean addTriple(int subject, int predicate, int object, int url, int documentIndex, int[] row) {
-        bindSlot(slots[0], subject, row);
-        bindSlot(slots[1], predicate, row);
-        bindSlot(slots[2], object, row);
-        bindSlot(graphSlot, url, row);
-        // Reading the slots back also detects a repeated variable with different terms.
-        if (!hasTerm(0, subject, row)
-                || !hasTerm(1, predicate, row)
-                || !hasTerm(2, object, row)
-                || !includesUrl.test(url)) {
+        if (isUnconditional) {
+            row[subjectSlot] = subject;
+            row[objectSlot] = object;
+        } else if (!matchTriple(subject, predicate, object, url, row)) {
             return false;
         }
         hasMatch = true;
         return (deferredTriples == null || !deferredTriples.deferTriple(subject, object, documentIndex))
                 && addRow(row, documentIndex);
+    }
+
+    private boolean matchTriple(int subject, int predicate, int object, int url, int[] row) {
+        bindSlot(subjectSlot, subject, row);
+        bindSlot(slots[1], predicate, row);
+        bindSlot(objectSlot, object, row);
+        bindSlot(graphSlot, url, row);
+        // Reading the slots back also detects a repeated variable with different terms.
+        return hasTerm(0, subject, row)
+                && hasTerm(1, predicate, row)
+                && hasTerm(2, object, row)
+                && includesUrl.test(url);
     }
 
     private boolean addRow(int[] row, int documentIndex) {

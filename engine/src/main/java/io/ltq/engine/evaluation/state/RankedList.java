@@ -40,10 +40,12 @@ public final class RankedList {
 
     /** Returns the smallest {@code limit} elements in order. */
     public int[] listFirst(int limit) {
-        return blocks.stream()
-                .flatMapToInt(IntArrayList::intStream)
-                .limit(limit)
-                .toArray();
+        IntArrayList elements = new IntArrayList();
+        for (int index = 0; index < blocks.size() && elements.size() < limit; index++) {
+            IntArrayList block = blocks.get(index);
+            elements.addElements(elements.size(), block.elements(), 0, Math.min(block.size(), limit - elements.size()));
+        }
+        return elements.toIntArray();
     }
 
     private int countNotGreater(int element, int size, IntUnaryOperator sortedElements) {

@@ -53,6 +53,9 @@ public final class SupportGraph {
      * the rows of a path would otherwise take quadratic time in its length.
      */
     public IntList listNewDocuments(int support) {
+        if (support == EMPTY) {
+            return IntList.of();
+        }
         IntList documents = new IntArrayList();
         IntSet visited = new IntOpenHashSet();
         IntArrayList pending = IntArrayList.of(support);

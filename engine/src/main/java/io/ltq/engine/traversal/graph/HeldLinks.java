@@ -11,6 +11,7 @@ import java.util.Arrays;
  */
 final class HeldLinks {
     private static final int MAX_LINKS_PER_BUCKET = 4;
+    private static final int MAX_UNINSERTED_LINKS = 1024;
 
     // The fields of a link.
     private static final int URL_HASH = 0;
@@ -41,20 +42,21 @@ final class HeldLinks {
     private final IntRecords origins = new IntRecords(ORIGIN_FIELD_COUNT);
     private final IntArrayList removedLinks = new IntArrayList();
     private int[] buckets = {NO_LINK};
+    private int insertedCount;
 
     void addLink(int urlHash, long edge, int state, int visit, int supplierIndex) {
         int link = links.addRecord();
         links.setField(link, URL_HASH, urlHash);
         links.setField(link, TARGET, EdgeIndex.getTarget(edge));
         links.setField(link, ORIGIN, internOrigin(edge, state, visit, supplierIndex));
-        insertLink(link);
-        if (links.getSize() > MAX_LINKS_PER_BUCKET * buckets.length) {
-            growBuckets();
+        if (links.getSize() - insertedCount == MAX_UNINSERTED_LINKS) {
+            insertNewLinks();
         }
     }
 
     /** Removes the links with {@code urlHash} and passes them, newest first, to {@code consumer}, which may add links. */
     void removeLinks(int urlHash, LinkConsumer consumer) {
+        insertNewLinks();
         int bucket = urlHash & (buckets.length - 1);
         int previous = NO_LINK;
         removedLinks.clear();
@@ -112,19 +114,23 @@ final class HeldLinks {
                 origins.getField(origin, SUPPLIER_INDEX));
     }
 
+    /** In one short loop, the cache misses on the buckets overlap. */
+    private void insertNewLinks() {
+        if (links.getSize() > MAX_LINKS_PER_BUCKET * buckets.length) {
+            buckets = new int[Integer.highestOneBit(links.getSize())];
+            Arrays.fill(buckets, NO_LINK);
+            insertedCount = 0;
+        }
+        for (; insertedCount < links.getSize(); insertedCount++) {
+            if (links.getField(insertedCount, NEXT_LINK) != REMOVED) {
+                insertLink(insertedCount);
+            }
+        }
+    }
+
     private void insertLink(int link) {
         int bucket = links.getField(link, URL_HASH) & (buckets.length - 1);
         links.setField(link, NEXT_LINK, buckets[bucket]);
         buckets[bucket] = link;
-    }
-
-    private void growBuckets() {
-        buckets = new int[MAX_LINKS_PER_BUCKET * buckets.length];
-        Arrays.fill(buckets, NO_LINK);
-        for (int link = 0; link < links.getSize(); link++) {
-            if (links.getField(link, NEXT_LINK) != REMOVED) {
-                insertLink(link);
-            }
-        }
     }
 }

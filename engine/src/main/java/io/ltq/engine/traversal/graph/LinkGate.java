@@ -119,7 +119,7 @@ public final class LinkGate {
         int term = EdgeIndex.getTarget(edge);
         byte[] bytes = dictionary.getArray(term);
         int offset = dictionary.getOffset(term);
-        int urlLength = findUrlLength(term);
+        int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(term));
         if (urlLength == 0) {
             return false;
         }
