@@ -143,14 +143,8 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return resources.getConnectionCount();
     }
 
-    /** Returns whether requests have been waiting for connections at most providers, or several users' bodies for buffers. */
-    public boolean hasWidespreadBacklog() {
-        return resources.hasWidespreadBacklog();
-    }
-
-    /** Returns whether any user's bodies have been waiting for buffers, unless pods that send slowly are the cause. */
-    public boolean hasBodyBacklog() {
-        return resources.countBodyBacklogUsers() > 0;
+    public BacklogExtent getBacklogExtent() {
+        return resources.getBacklogExtent();
     }
 
     /** Returns the time spent on the DPoP proofs of keys that are too expensive for the event loops. */

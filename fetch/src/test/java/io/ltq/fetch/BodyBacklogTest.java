@@ -85,11 +85,11 @@ class BodyBacklogTest extends LoopbackFixture {
 
         await().atMost(30, SECONDS)
                 .during(1500, MILLISECONDS)
-                .until(() ->
-                        getFetcher().hasBodyBacklog() && getFetcher().hasWidespreadBacklog() == expectedWidespread);
+                .until(() -> getFetcher().getBacklogExtent()
+                        == (expectedWidespread ? BacklogExtent.WIDESPREAD : BacklogExtent.FEW_USERS));
 
         sessions.forEach(FetchSession::close);
-        await().until(() -> !getFetcher().hasBodyBacklog() && !getFetcher().hasWidespreadBacklog());
+        await().until(() -> getFetcher().getBacklogExtent() == BacklogExtent.NONE);
     }
 
     @Test
@@ -98,7 +98,7 @@ class BodyBacklogTest extends LoopbackFixture {
         List.of("alice", "bob", "carol", "dave").forEach(name -> requestDocuments(server, name, DOCUMENT_COUNT / 4));
 
         await().atMost(30, SECONDS)
-                .failFast(() -> getFetcher().hasBodyBacklog() || getFetcher().hasWidespreadBacklog())
+                .failFast(() -> getFetcher().getBacklogExtent() != BacklogExtent.NONE)
                 .until(() -> sessions.stream().allMatch(session -> session.getFaultDelayNanos() > SECONDS.toNanos(3)));
     }
 

@@ -33,7 +33,7 @@ class PoolDelayTest extends LoopbackFixture {
         FetchSession session = requestDocuments(startSlowServer());
 
         await().atMost(30, SECONDS)
-                .failFast(() -> getFetcher().hasWidespreadBacklog())
+                .failFast(this::hasWidespreadBacklog)
                 .until(() -> session.getFaultDelayNanos() > MILLISECONDS.toNanos(1500));
         assertThat(session.getFaultDelayNanos())
                 .as("concurrent waits count once")
@@ -47,10 +47,10 @@ class PoolDelayTest extends LoopbackFixture {
         List<TestServer> servers = List.of(startSlowServer(), startSlowServer());
         servers.forEach(server -> fetchDocument(server.getOrigin() + "/first/doc"));
         servers.forEach(this::requestDocuments);
-        await().atMost(30, SECONDS).until(() -> getFetcher().hasWidespreadBacklog());
+        await().atMost(30, SECONDS).until(this::hasWidespreadBacklog);
 
         sessions.forEach(FetchSession::close);
-        await().until(() -> !getFetcher().hasWidespreadBacklog() && getFetcher().getOpenDocumentCount() == 0);
+        await().until(() -> !hasWidespreadBacklog() && getFetcher().getOpenDocumentCount() == 0);
     }
 
     /** Each request waits for a connection of its own, so the queue is never empty although no wait is long. */
@@ -65,9 +65,7 @@ class PoolDelayTest extends LoopbackFixture {
             results.addAll(
                     startQuery(origins.stream().map(origin -> origin + path).toList(), null));
             Thread.sleep(20);
-            assertThat(getFetcher().hasWidespreadBacklog())
-                    .as("backlog at pod %d", podIndex)
-                    .isFalse();
+            assertThat(hasWidespreadBacklog()).as("backlog at pod %d", podIndex).isFalse();
         }
 
         assertThat(results).map(CompletableFuture::join).hasOnlyElementsOfType(FetchResult.Fetched.class);
@@ -80,7 +78,7 @@ class PoolDelayTest extends LoopbackFixture {
             startQuery(createUrls(DOCUMENT_COUNT, index -> origin + "/" + index + "/doc"), null);
         }
 
-        await().atMost(30, SECONDS).until(() -> getFetcher().hasWidespreadBacklog());
+        await().atMost(30, SECONDS).until(this::hasWidespreadBacklog);
     }
 
     @Test
@@ -166,5 +164,9 @@ class PoolDelayTest extends LoopbackFixture {
     private FetchSession requestDocuments(TestServer server) {
         startQuery(createUrls(DOCUMENT_COUNT, index -> server.getOrigin() + "/" + index + "/doc"), null);
         return sessions.get(sessions.size() - 1);
+    }
+
+    private boolean hasWidespreadBacklog() {
+        return getFetcher().getBacklogExtent() == BacklogExtent.WIDESPREAD;
     }
 }

@@ -149,8 +149,7 @@ final class Node implements AutoCloseable {
                 fetcher::getPeerLoads,
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
-                podFetcher::hasWidespreadBacklog,
-                podFetcher::hasBodyBacklog,
+                podFetcher::getBacklogExtent,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
         admission = resources.addResource(new AdmissionController(loadSources, config.targetUtilization()));

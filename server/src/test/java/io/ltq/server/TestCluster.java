@@ -9,6 +9,7 @@ import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.BacklogExtent;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.LoadSources;
 import io.ltq.server.auth.AuthConfig;
@@ -93,8 +94,7 @@ final class TestCluster implements AutoCloseable {
                         () -> peerLoads,
                         () -> 0,
                         () -> 0,
-                        () -> false,
-                        () -> false,
+                        () -> BacklogExtent.NONE,
                         () -> 0,
                         () -> membersWithoutMemory.contains(self) ? 1 : 0),
                 1));

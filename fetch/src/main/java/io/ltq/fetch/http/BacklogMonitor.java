@@ -4,6 +4,7 @@ import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
+import io.ltq.fetch.BacklogExtent;
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -48,7 +49,8 @@ final class BacklogMonitor {
         client.resources.reportBacklog(client, measureBacklog(nowNanos));
         int waitingCount =
                 monitoredPools.stream().mapToInt(OriginPool::getWaitingCount).sum();
-        int maxExcusedCount = waitingCount <= MAX_UNREGULATED_WAITING_COUNT || client.resources.hasWidespreadBacklog()
+        int maxExcusedCount = waitingCount <= MAX_UNREGULATED_WAITING_COUNT
+                        || client.resources.getBacklogExtent() == BacklogExtent.WIDESPREAD
                 ? waitingCount
                 : MAX_UNREGULATED_WAITING_COUNT / monitoredPools.size();
         for (OriginPool pool : List.copyOf(monitoredPools)) {

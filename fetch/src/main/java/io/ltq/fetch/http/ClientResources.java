@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import io.ltq.fetch.BacklogExtent;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.Map;
@@ -29,15 +30,13 @@ public final class ClientResources {
         return connectionCount.get();
     }
 
-    /** See {@link PoolBacklog#isWidespread} and {@link BodyBacklog#MIN_WIDESPREAD_USER_COUNT}. */
-    public boolean hasWidespreadBacklog() {
-        return PoolBacklog.isWidespread(backlogsByClient.values())
-                || countBodyBacklogUsers() >= BodyBacklog.MIN_WIDESPREAD_USER_COUNT;
-    }
-
-    /** See {@link BodyBacklog#countUsers}. */
-    public int countBodyBacklogUsers() {
-        return BodyBacklog.countUsers(bodyBacklogsByClient.values(), bodyBudgetBytes);
+    /** See {@link PoolBacklog#isWidespread} and {@link BodyBacklog#countUsers}. */
+    public BacklogExtent getBacklogExtent() {
+        int userCount = BodyBacklog.countUsers(bodyBacklogsByClient.values(), bodyBudgetBytes);
+        if (userCount >= BodyBacklog.MIN_WIDESPREAD_USER_COUNT || PoolBacklog.isWidespread(backlogsByClient.values())) {
+            return BacklogExtent.WIDESPREAD;
+        }
+        return userCount > 0 ? BacklogExtent.FEW_USERS : BacklogExtent.NONE;
     }
 
     void reportBodyBacklog(PodHttpClient client, BodyBacklog backlog) {

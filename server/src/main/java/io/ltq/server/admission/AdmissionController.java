@@ -12,6 +12,7 @@ import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -247,7 +248,7 @@ public final class AdmissionController implements AutoCloseable {
                 queues.sampleQueues(intervalSeconds),
                 sources.memoryUtilization().getAsDouble(),
                 sources.poolDelayedQueryCount().getAsInt(),
-                sources.hasBodyBacklog().getAsBoolean());
+                sources.backlogExtent().get() != BacklogExtent.NONE);
         policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
         throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(

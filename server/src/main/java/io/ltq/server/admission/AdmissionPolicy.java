@@ -100,7 +100,7 @@ final class AdmissionPolicy {
             return isStalled
                     || sample.delaySeconds() >= MAX_DELAY_SECONDS
                     || sample.memoryUtilization() >= memoryLimit
-                    || (isBackground && sample.hasBodyBacklog())
+                    || (isBackground && sample.hasPoolBacklog())
                     || isBacklog(inFlight.getCompetingWork(isBackground));
         }
 

@@ -7,7 +7,7 @@ package io.ltq.server.admission;
  * @param delaySeconds the standing delay of the longest queue
  * @param memoryUtilization the used share of the memory for running queries
  * @param poolDelayedQueryCount see {@link LoadSources#poolDelayedQueryCount}
- * @param hasBodyBacklog see {@link LoadSources#hasBodyBacklog}
+ * @param hasPoolBacklog whether {@link LoadSources#backlogExtent} reports any backlog
  */
 record LoadSample(
         double intervalSeconds,
@@ -15,4 +15,4 @@ record LoadSample(
         double delaySeconds,
         double memoryUtilization,
         int poolDelayedQueryCount,
-        boolean hasBodyBacklog) {}
+        boolean hasPoolBacklog) {}

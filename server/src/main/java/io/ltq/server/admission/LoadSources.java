@@ -2,11 +2,11 @@ package io.ltq.server.admission;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
+import io.ltq.fetch.BacklogExtent;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -18,8 +18,7 @@ import java.util.function.Supplier;
  * @param executors the other executors for which queries wait, grouped by the name of their queue in the metrics
  * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
  * @param parserWaitNanos the running total, over all queries, of the time that their bodies have waited for a thread
- * @param hasConnectionBacklog whether this node's requests wait for connections at most providers, or several users' for body buffers
- * @param hasBodyBacklog whether any user's requests wait for body buffers
+ * @param backlogExtent whose requests wait for this node's connections or body buffers
  * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection or a body buffer, which one provider can cause
  * @param memoryUtilization the used share of the memory for running queries
  */
@@ -29,7 +28,6 @@ public record LoadSources(
         Supplier<Map<Member, PeerLoad>> peerLoads,
         LongSupplier backlogDelayNanos,
         LongSupplier parserWaitNanos,
-        BooleanSupplier hasConnectionBacklog,
-        BooleanSupplier hasBodyBacklog,
+        Supplier<BacklogExtent> backlogExtent,
         IntSupplier poolDelayedQueryCount,
         DoubleSupplier memoryUtilization) {}

@@ -1,6 +1,7 @@
 package io.ltq.server.admission;
 
 import io.ltq.cluster.peer.transport.PeerLoad;
+import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -82,7 +83,9 @@ final class QueueMonitor {
         parserWaitSampledAtNanos = nanoClock.getAsLong();
         addQueue(
                 "bodies", () -> sampleBodyDelaySeconds(sources.parserWaitNanos().getAsLong()));
-        addQueue("connections", () -> sources.hasConnectionBacklog().getAsBoolean() ? CONNECTION_BACKLOG_SECONDS : 0);
+        addQueue(
+                "connections",
+                () -> sources.backlogExtent().get() == BacklogExtent.WIDESPREAD ? CONNECTION_BACKLOG_SECONDS : 0);
     }
 
     void submitProbes() {

@@ -3,6 +3,7 @@ package io.ltq.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ class QueueMonitorTest {
     private long nowNanos;
     private final ManualLoop parsers = new ManualLoop();
     private long parserWaitNanos;
-    private boolean hasConnectionBacklog;
+    private BacklogExtent backlogExtent = BacklogExtent.NONE;
     private final QueueMonitor monitor = new QueueMonitor(
             new LoadSources(
                     loops,
@@ -46,8 +47,7 @@ class QueueMonitorTest {
                     Map::of,
                     () -> 0,
                     () -> parserWaitNanos,
-                    () -> hasConnectionBacklog,
-                    () -> false,
+                    () -> backlogExtent,
                     () -> 0,
                     () -> 0),
             () -> nowNanos);
@@ -83,7 +83,7 @@ class QueueMonitorTest {
 
     @Test
     void reportsAWidespreadConnectionBacklogAsAnOverload() {
-        hasConnectionBacklog = true;
+        backlogExtent = BacklogExtent.WIDESPREAD;
         IntStream.range(0, 8).forEach(sample -> monitor.sampleQueues(0.1));
 
         assertThat(monitor.sampleQueues(0.1)).isGreaterThan(AdmissionPolicy.MAX_DELAY_SECONDS);

@@ -108,8 +108,7 @@ final class SimulatedNode {
                 fetcher::getPeerLoads,
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
-                podFetcher::hasWidespreadBacklog,
-                podFetcher::hasBodyBacklog,
+                podFetcher::getBacklogExtent,
                 fetcher::countPoolDelayedQueries,
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
         admission = new AdmissionController(
