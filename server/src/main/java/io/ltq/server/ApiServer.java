@@ -7,6 +7,7 @@ import io.ltq.server.directory.Failures;
 import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ConnectionLimiter;
+import io.ltq.server.http.ForwardConnections;
 import io.ltq.server.http.Problems;
 import io.ltq.server.http.ResponseLimiter;
 import io.ltq.server.http.TlsOptions;
@@ -21,7 +22,6 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
@@ -181,7 +181,10 @@ final class ApiServer implements AutoCloseable {
 
     private Router createForwardRouter() {
         Router router = Router.router(vertx);
-        router.route().handler(forwardLimiter::trackCall).handler(ApiCall::markForwarded);
+        router.route()
+                .handler(forwardLimiter::trackStream)
+                .handler(responseLimiter::trackStream)
+                .handler(ApiCall::markForwarded);
         return router;
     }
 
@@ -210,11 +213,7 @@ final class ApiServer implements AutoCloseable {
     }
 
     private HttpServerOptions createForwardOptions() {
-        HttpServerOptions options = createOptions(config.forwardPort());
-        if (config.certificates() != null) {
-            TlsOptions.enableMutualTls(options.setClientAuth(ClientAuth.REQUIRED), config.certificates());
-        }
-        return options;
+        return ForwardConnections.configureServer(createOptions(config.forwardPort()), config.certificates());
     }
 
     private HttpServerOptions createOptions(int port) {

@@ -16,16 +16,16 @@ import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
 import io.ltq.server.admission.LoadReport;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -37,6 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueryRoutingTest {
     @AutoClose
     private final TestCluster cluster = new TestCluster();
+
+    @AutoClose
+    private final Vertx vertx = Vertx.vertx();
 
     private final TestNode executor = cluster.startNode();
     private final TestNode peer = cluster.startNode();
@@ -84,19 +87,17 @@ class QueryRoutingTest {
     }
 
     @Test
-    void holdsAResumeUntilAnUnresponsiveExecutorIsRemoved() throws IOException {
+    void holdsAResumeUntilAnUnresponsiveExecutorIsRemoved() {
         OpenStream stream = executor.client().startHeldQuery(null);
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            Member paused = redirectForwardPort(socket);
-            CompletableFuture<Reply> resume = resumeAsync(peer, stream);
-            try (Socket connection = acceptGetRequest(socket)) {
-                assertThat(resume).as("the resume over %s", connection).isNotDone();
-                cluster.members.remove(paused);
-                await().until(() -> cluster.getClaimCount(stream.getQueryId()) > 0);
-                cluster.pods.releaseHeldDocument();
-                assertLastRowAndEnd(resume.join());
-            }
-        }
+        CompletableFuture<HttpServerRequest> forwarded = new CompletableFuture<>();
+        Member paused = redirectForwardPort(forwarded::complete);
+        CompletableFuture<Reply> resume = resumeAsync(peer, stream);
+        await().until(forwarded::isDone);
+        assertThat(resume).isNotDone();
+        cluster.members.remove(paused);
+        await().until(() -> cluster.getClaimCount(stream.getQueryId()) > 0);
+        cluster.pods.releaseHeldDocument();
+        assertLastRowAndEnd(resume.join());
     }
 
     @Test
@@ -115,19 +116,19 @@ class QueryRoutingTest {
     }
 
     @Test
-    void closesAForwardedStreamThatStalls() throws IOException {
+    void closesAForwardedStreamThatStalls() {
         OpenStream stream = executor.client().startHeldQuery(null);
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            redirectForwardPort(socket);
-            CompletableFuture<Reply> resume = resumeAsync(peer, stream);
-            try (Socket connection = acceptGetRequest(socket)) {
-                connection
-                        .getOutputStream()
-                        .write("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n"
-                                .getBytes(StandardCharsets.US_ASCII));
-                assertThatThrownBy(resume::join).hasCauseInstanceOf(IOException.class);
-            }
-        }
+        redirectForwardPort(request -> request.response().write("{"));
+        assertThatThrownBy(resumeAsync(peer, stream)::join).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void closesAForwardedStreamThatItsExecutorResets() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        redirectForwardPort(request -> request.response()
+                .write("{")
+                .onSuccess(unused -> request.response().reset()));
+        assertThatThrownBy(resumeAsync(peer, stream)::join).hasCauseInstanceOf(IOException.class);
     }
 
     @Test
@@ -301,24 +302,21 @@ class QueryRoutingTest {
         cluster.startNode(foreign).client().get(path).assertProblem(ErrorCode.UNAVAILABLE, "retry");
     }
 
-    private Member redirectForwardPort(ServerSocket socket) {
+    /** Answers no POST request, with which the peer imports idempotency keys. */
+    private Member redirectForwardPort(Consumer<HttpServerRequest> getHandler) {
+        int port = vertx.createHttpServer()
+                .requestHandler(request -> {
+                    if (request.method().equals(HttpMethod.GET)) {
+                        getHandler.accept(request);
+                    }
+                })
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
         Member member = executor.member();
-        Member replacement = new Member(
-                member.nodeId(), member.incarnation(), member.host(), 0, socket.getLocalPort(), member.url());
+        Member replacement = new Member(member.nodeId(), member.incarnation(), member.host(), 0, port, member.url());
         cluster.members.set(cluster.members.indexOf(member), replacement);
         return replacement;
-    }
-
-    /** Closes the connections of earlier POST requests, with which the peer imports idempotency keys. */
-    private static Socket acceptGetRequest(ServerSocket socket) throws IOException {
-        Socket connection = socket.accept();
-        int firstByte = connection.getInputStream().read();
-        if (firstByte == 'P') {
-            connection.close();
-            return acceptGetRequest(socket);
-        }
-        assertThat(firstByte).isEqualTo('G');
-        return connection;
     }
 
     private static CompletableFuture<Reply> resumeAsync(TestNode node, OpenStream stream) {

@@ -18,7 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseLimitTest {
     private static final int TERM_BYTES = 1_000_000;
@@ -28,11 +29,16 @@ class ResponseLimitTest {
     @AutoClose
     private final TestCluster cluster = new TestCluster();
 
-    @Test
-    void closesStalledReadersOfLargeRowAndKeepsOtherStreams() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closesStalledReadersOfLargeRowAndKeepsOtherStreams(boolean isForwarded) throws IOException {
         cluster.connectionLimits = new ConnectionLimiter.Limits(100, 8 << 20, TERM_BYTES);
         TestNode node = cluster.startNode();
-        OpenStream bystander = node.client().startHeldQuery(null);
+        cluster.connectionLimits = ConnectionLimiter.Limits.ofProcess();
+        TestNode calledNode = isForwarded ? cluster.startNode() : node;
+        OpenStream bystander = calledNode
+                .client()
+                .resumeQuery(node.client().startHeldQuery(null).path());
         StringBuilder query = new StringBuilder("SELECT * { BIND(?text AS ?v0) ");
         for (int index = 1; index < TERM_COUNT; index++) {
             query.append("BIND(?v0 AS ?v").append(index).append(") ");
@@ -47,7 +53,7 @@ class ResponseLimitTest {
 
         List<Socket> readers = new ArrayList<>();
         for (int index = 0; index < READER_COUNT; index++) {
-            readers.add(openStalledReader(node, reply.getHeader("Location")));
+            readers.add(openStalledReader(calledNode, reply.getHeader("Location")));
         }
 
         assertThat(readers).filteredOn(ResponseLimitTest::receivesWholeRow).hasSizeBetween(1, 2);

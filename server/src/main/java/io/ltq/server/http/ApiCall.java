@@ -134,10 +134,12 @@ public final class ApiCall {
         return JsonBodies.decodeObject(decodeText(), type);
     }
 
+    /** The future also succeeds if the client disconnects. */
     public Future<Void> sendJson(Object value) {
         return getResponse()
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                .end(JsonBodies.encodeLine(value));
+                .end(JsonBodies.encodeLine(value))
+                .otherwiseEmpty();
     }
 
     /** Returns a future that completes like {@code stage}, but on this call's event loop. */
@@ -157,8 +159,15 @@ public final class ApiCall {
     /** Counts {@code byteCount} toward the {@link ResponseLimiter} until the response ends, which may close this call. */
     public void chargeMemory(long byteCount) {
         if (!isClosed()) {
-            addCloseListener(ResponseLimiter.chargeConnection(getRequest().connection(), byteCount));
+            addCloseListener(ResponseLimiter.chargeCall(routing, byteCount));
         }
+    }
+
+    void writeChunk(Buffer chunk, boolean isLast) {
+        ResponseLimiter.chargeWrite(
+                routing,
+                chunk.length(),
+                isLast ? getResponse().end(chunk) : getResponse().write(chunk));
     }
 
     /** Returns whether the client is still waiting for the response to begin. */

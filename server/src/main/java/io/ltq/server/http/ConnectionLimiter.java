@@ -6,12 +6,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * <p>Invariant: a limit closes existing connections and never refuses a new one, so holding resources denies no
  * service. Beyond {@link Limits#maxConnectionCount}, the oldest of the larger group closes: the connections that wait
  * for their client, or those that are being served. Beyond {@link Limits#maxRequestBytes}, the one with the most
- * byte-seconds closes. Thread-safe.
+ * byte-seconds closes. Each HTTP/2 stream of another node counts as a connection. Thread-safe.
  */
 public final class ConnectionLimiter {
     /** The limits of one port; {@code maxResponseBytes} is that of {@link ResponseLimiter}, for one event loop. */
@@ -50,38 +52,54 @@ public final class ConnectionLimiter {
     /** The HTTP decoder's line buffer grows up to this size and never shrinks. */
     private static final int MAX_DECODER_BYTES = 64 << 10;
 
-    private final class Connection extends ChannelInboundHandlerAdapter {
-        private final Channel channel;
+    private static final class Connection {
+        private final Executor eventLoop;
+        private final Runnable closeAction;
         private long decoderBytes;
         private long requestBytes;
         private long requestStartNanos = System.nanoTime();
 
-        private Connection(Channel channel) {
-            this.channel = channel;
+        private Connection(Executor eventLoop, Runnable closeAction) {
+            this.eventLoop = eventLoop;
+            this.closeAction = closeAction;
+        }
+
+        private long getChargedBytes() {
+            return Math.max(decoderBytes, requestBytes);
+        }
+    }
+
+    private final class ChannelTracker extends ChannelInboundHandlerAdapter {
+        private final Connection connection;
+
+        private ChannelTracker(Channel channel) {
+            // Closing from the first handler skips those that would wait for the client.
+            connection = new Connection(task -> channel.eventLoop().execute(task), () -> {
+                ChannelHandlerContext context = channel.pipeline().context(this);
+                if (context != null) {
+                    context.close();
+                }
+            });
         }
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
-            addConnection(this);
+            addConnection(connection);
         }
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            removeConnection(this);
+            removeConnection(connection);
         }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf bytes = (ByteBuf) message;
-            if (chargeBytes(this, bytes.readableBytes())) {
+            if (chargeBytes(connection, bytes.readableBytes())) {
                 context.fireChannelRead(bytes);
             } else {
                 bytes.release();
             }
-        }
-
-        private long getChargedBytes() {
-            return Math.max(decoderBytes, requestBytes);
         }
     }
 
@@ -103,16 +121,14 @@ public final class ConnectionLimiter {
         channel.config()
                 .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
                 .maxMessagesPerRead(1);
-        channel.pipeline().addFirst(new Connection(channel));
+        channel.pipeline().addFirst(new ChannelTracker(channel));
     }
 
     /** Counts the connection of {@code routing} as served from the end of its request to the end of its response. */
     public void trackCall(RoutingContext routing) {
-        Connection connection = ((ConnectionBase) routing.request().connection())
-                .channel()
-                .pipeline()
-                .get(Connection.class);
-        if (connection != null) {
+        ChannelTracker tracker = getChannel(routing).pipeline().get(ChannelTracker.class);
+        if (tracker != null) {
+            Connection connection = tracker.connection;
             routing.request().end().onSuccess(unused -> {
                 if (!routing.response().ended()) {
                     startServing(connection);
@@ -121,6 +137,25 @@ public final class ConnectionLimiter {
             routing.addEndHandler(unused -> finishCall(connection));
         }
         routing.next();
+    }
+
+    /** Tracks the stream of {@code routing} instead of its channel, whose eviction would end other clients' calls. */
+    public void trackStream(RoutingContext routing) {
+        Channel channel = getChannel(routing);
+        if (channel.pipeline().get(ChannelTracker.class) != null) {
+            channel.pipeline().remove(ChannelTracker.class);
+        }
+        Connection stream = new Connection(channel.eventLoop(), routing.response()::reset);
+        addConnection(stream);
+        startServing(stream);
+        String bodyLength = routing.request().getHeader(HttpHeaders.CONTENT_LENGTH);
+        chargeBytes(stream, routing.request().uri().length() + (bodyLength == null ? 0 : Integer.parseInt(bodyLength)));
+        routing.addEndHandler(unused -> removeConnection(stream));
+        routing.next();
+    }
+
+    static Channel getChannel(RoutingContext routing) {
+        return ((ConnectionBase) routing.request().connection()).channel();
     }
 
     private synchronized void addConnection(Connection connection) {
@@ -175,13 +210,8 @@ public final class ConnectionLimiter {
     private void evictConnection(Connection connection) {
         removeConnection(connection);
         evictionListener.run();
-        // Closing from the first handler skips those that would wait for the client. The task runs outside the lock.
-        connection.channel.eventLoop().execute(() -> {
-            ChannelHandlerContext context = connection.channel.pipeline().context(connection);
-            if (context != null) {
-                context.close();
-            }
-        });
+        // The task runs outside the lock.
+        connection.eventLoop.execute(connection.closeAction);
     }
 
     private boolean isOpen(Connection connection) {

@@ -10,6 +10,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
 
@@ -43,12 +44,15 @@ final class ForwardedCall {
         call.addCloseListener(() -> failAttempt("was still responding when the client disconnected"));
         connecting.onFailure(failure -> failAttempt("cannot be reached")).onSuccess(request -> {
             request.exceptionHandler(failure -> failAttempt("closed the connection"));
-            completion.future().onFailure(failure -> request.reset());
-            if (!completion.future().isComplete()) {
+            if (completion.future().isComplete()) {
+                // Vert.x counts a stream that is reset before its headers as open forever.
+                request.setChunked(true).sendHead();
+            } else {
                 request.send(call.getBody())
                         .onSuccess(this::relayBody)
                         .onFailure(failure -> failAttempt("closed the connection"));
             }
+            completion.future().onFailure(failure -> request.reset());
         });
         return completion.future().andThen(result -> vertx.cancelTimer(timerId));
     }
@@ -57,8 +61,7 @@ final class ForwardedCall {
         upstream.exceptionHandler(failure -> failAttempt("closed the connection"));
         if (upstream.statusCode() == ErrorCode.UNAVAILABLE.getHttpStatus()
                 || upstream.statusCode() == ErrorCode.BUSY.getHttpStatus()) {
-            // Reading the response to its end keeps the connection reusable.
-            upstream.endHandler(unused -> failAttempt("cannot serve the call now"));
+            failAttempt("cannot serve the call now");
             return;
         }
         if (completion.future().isComplete()) {
@@ -69,6 +72,7 @@ final class ForwardedCall {
         for (String name : upstream.headers().names()) {
             response.putHeader(name, upstream.headers().getAll(name));
         }
+        response.setChunked(!upstream.headers().contains(HttpHeaders.CONTENT_LENGTH));
         extendReadDeadline();
         response.drainHandler(unused -> {
             paused = false;

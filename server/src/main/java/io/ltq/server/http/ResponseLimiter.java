@@ -2,14 +2,17 @@ package io.ltq.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.core.Future;
+import io.vertx.ext.web.RoutingContext;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -18,37 +21,50 @@ import java.util.Set;
  *
  * <p>Each connection has a small allowance. Once the bytes beyond it exceed the limit of an event loop, the connection
  * with the most closes, and its client may resume. One connection alone never does. Each event loop has its own state,
- * so that a close frees the memory before the next write.
+ * so that a close frees the memory before the next write. Each HTTP/2 stream of another node counts as a connection.
  */
 public final class ResponseLimiter {
     private static final int ALLOWANCE_BYTES = 4 * ResponsePump.CHUNK_BYTES;
+    private static final String STREAM_KEY = "ltq.stream";
 
     private static final class LoopState {
         final Set<Connection> largeConnections = new LinkedHashSet<>();
         long excessBytes;
     }
 
-    private final class Connection extends ChannelOutboundHandlerAdapter {
-        private final Channel channel;
-        private long heldBytes;
-        private boolean isEvicted;
+    private final class ChannelTracker extends ChannelOutboundHandlerAdapter {
+        private final Connection connection;
 
-        Connection(Channel channel) {
-            this.channel = channel;
+        ChannelTracker(Channel channel) {
+            // This skips the handlers that would wait for the client, and fails the pending writes at once.
+            connection = new Connection(() -> channel.pipeline().firstContext().close());
         }
 
         @Override
         public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
             int byteCount = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
-            addHeldBytes(byteCount);
-            context.write(message, promise.unvoid().addListener(written -> addHeldBytes(-byteCount)));
-            enforceLimit();
+            ChannelFuture write = context.write(message, promise.unvoid());
+            Runnable release = connection.chargeBytes(byteCount);
+            write.addListener(written -> release.run());
+        }
+    }
+
+    private final class Connection {
+        private final Runnable closeAction;
+        private long heldBytes;
+        private boolean isEvicted;
+
+        Connection(Runnable closeAction) {
+            this.closeAction = closeAction;
         }
 
-        private void enforceLimit() {
+        /** Returns the action that releases the bytes. */
+        private Runnable chargeBytes(long byteCount) {
+            addHeldBytes(byteCount);
             if (heldBytes > ALLOWANCE_BYTES) {
                 evictConnections();
             }
+            return () -> addHeldBytes(-byteCount);
         }
 
         private void addHeldBytes(long byteCount) {
@@ -83,16 +99,33 @@ public final class ResponseLimiter {
 
     /** Tracks {@code channel}, which has no handler that writes yet, until it closes. */
     public void trackChannel(Channel channel) {
-        channel.pipeline().addFirst(new Connection(channel));
+        channel.pipeline().addFirst(new ChannelTracker(channel));
     }
 
-    /** Adds {@code byteCount} to a tracked connection, on its event loop, and returns the action that undoes that. */
-    static Runnable chargeConnection(HttpConnection httpConnection, long byteCount) {
-        Connection connection =
-                ((ConnectionBase) httpConnection).channel().pipeline().get(Connection.class);
-        connection.addHeldBytes(byteCount);
-        connection.enforceLimit();
-        return () -> connection.addHeldBytes(-byteCount);
+    /** Tracks the stream of {@code routing} instead of its channel, whose eviction would end other clients' calls. */
+    public void trackStream(RoutingContext routing) {
+        ChannelPipeline pipeline = ConnectionLimiter.getChannel(routing).pipeline();
+        if (pipeline.get(ChannelTracker.class) != null) {
+            pipeline.remove(ChannelTracker.class);
+        }
+        routing.put(STREAM_KEY, new Connection(routing.response()::reset)).next();
+    }
+
+    /** Adds {@code byteCount} to a tracked call, on its event loop, and returns the action that undoes that. */
+    static Runnable chargeCall(RoutingContext routing, long byteCount) {
+        return Objects.<Connection>requireNonNullElseGet(
+                        routing.get(STREAM_KEY),
+                        () -> ConnectionLimiter.getChannel(routing).pipeline().get(ChannelTracker.class).connection)
+                .chargeBytes(byteCount);
+    }
+
+    /** Counts a {@code write} to a stream until it completes. A tracked channel counts its own writes. */
+    static void chargeWrite(RoutingContext routing, int byteCount, Future<Void> write) {
+        Connection stream = routing.get(STREAM_KEY);
+        if (stream != null) {
+            Runnable release = stream.chargeBytes(byteCount);
+            write.onComplete(written -> release.run());
+        }
     }
 
     private void evictConnections() {
@@ -104,8 +137,7 @@ public final class ResponseLimiter {
             state.excessBytes -= largest.getExcessBytes();
             largest.isEvicted = true;
             evictionListener.run();
-            // This skips the handlers that would wait for the client, and fails the pending writes at once.
-            largest.channel.pipeline().firstContext().close();
+            largest.closeAction.run();
         }
     }
 }

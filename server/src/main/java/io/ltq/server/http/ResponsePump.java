@@ -83,10 +83,8 @@ public final class ResponsePump {
         do {
             availability = source.appendNextPart(chunk);
         } while (availability == Availability.MORE_AVAILABLE && chunk.length() < CHUNK_BYTES);
-        if (availability == Availability.ENDED) {
-            response.end(chunk);
-        } else if (chunk.length() > 0) {
-            response.write(chunk);
+        if (availability == Availability.ENDED || chunk.length() > 0) {
+            call.writeChunk(chunk, availability == Availability.ENDED);
         }
         if (availability == Availability.MORE_AVAILABLE) {
             // A task that schedules itself runs before the loop polls its sockets again; a timer does not.

@@ -1,6 +1,7 @@
 package io.ltq.server.http;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.TCPSSLOptions;
@@ -20,7 +21,12 @@ public final class TlsOptions {
     /** Presents the member certificate and trusts only the cluster's own authority. */
     public static void enableMutualTls(TCPSSLOptions options, ClusterCertificates certificates) {
         enableTls(options, certificates.getCertificateFile(), certificates.getKeyFile());
-        options.setTrustOptions(new PemTrustOptions()
-                .addCertPath(certificates.getAuthorityFile().toString()));
+        if (OpenSSLEngineOptions.isAvailable()) {
+            // The JDK's handshakes and ciphers are slow until they are compiled.
+            options.setSslEngineOptions(new OpenSSLEngineOptions());
+        }
+        options.setUseAlpn(true)
+                .setTrustOptions(new PemTrustOptions()
+                        .addCertPath(certificates.getAuthorityFile().toString()));
     }
 }
