@@ -15,6 +15,7 @@ import io.ltq.server.sparql.SparqlEndpoint;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -27,6 +28,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.CorsHandler;
@@ -88,6 +90,10 @@ final class ApiServer implements AutoCloseable {
         return vertx;
     }
 
+    EventLoopGroup getEventLoops() {
+        return ((VertxInternal) vertx).nettyEventLoopGroup();
+    }
+
     /** Blocks until the forward port is bound. */
     void listenToNodes(Consumer<Router> routes) throws IOException {
         deployServers(() -> context -> startServer(createForwardOptions(), createForwardRouter(), routes));
@@ -114,13 +120,18 @@ final class ApiServer implements AutoCloseable {
     }
 
     /** Gives the responses in progress a short time to end. */
-    @Override
-    public void close() {
+    void stopListening() {
         Future.join(httpServers.stream()
                         .map(server -> server.shutdown(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
                         .toList())
                 .otherwiseEmpty()
                 .await();
+        httpServers.clear();
+    }
+
+    @Override
+    public void close() {
+        stopListening();
         vertx.close().await();
     }
 

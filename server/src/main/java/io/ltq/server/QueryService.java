@@ -17,7 +17,6 @@ import io.ltq.server.queries.QueryEndpoints;
 import io.ltq.server.queries.QueryRouter;
 import io.ltq.server.queries.QuerySubmitter;
 import io.ltq.server.sparql.SparqlEndpoint;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.Router;
@@ -47,11 +46,11 @@ final class QueryService implements AutoCloseable {
             QueryEngine engine,
             AdmissionController admission,
             LocalQueries localQueries,
-            MeterRegistry registry) {
+            QueryRecorder recorder) {
         this.cluster = cluster;
         this.admission = admission;
         this.localQueries = localQueries;
-        launcher = new QueryLauncher(cluster, engine, admission, localQueries, new QueryRecorder(registry), workers);
+        launcher = new QueryLauncher(cluster, engine, admission, localQueries, recorder, workers);
         partitionDetector = new PartitionDetector(cluster.membership(), admission::hasPeerReports);
         long intervalMillis = ClusterTimes.TICK_INTERVAL.toMillis();
         maintenance.scheduleWithFixedDelay(

@@ -17,6 +17,7 @@ import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.PodLookups;
 import io.ltq.server.directory.ClusterAccess;
 import io.ltq.server.directory.LocalQueries;
+import io.ltq.server.directory.QueryRecorder;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
@@ -38,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
 final class TestCluster implements AutoCloseable {
@@ -102,8 +104,12 @@ final class TestCluster implements AutoCloseable {
         ClusterAccess cluster =
                 new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock::getNanos), readiness);
         LocalQueries localQueries = new LocalQueries(RETENTION, 0, clock);
-        QueryService service =
-                resources.addResource(new QueryService(cluster, engine, admission, localQueries, registry));
+        QueryService service = resources.addResource(new QueryService(
+                cluster,
+                engine,
+                admission,
+                localQueries,
+                new QueryRecorder(registry, LoggerFactory.getLogger(QueryRecorder.class))));
         ApiServer server = resources.addResource(new ApiServer(
                 new ApiConfig(self.host(), port, self.forwardPort(), List.of(CORS_ORIGIN), null, certificates),
                 connectionLimits,

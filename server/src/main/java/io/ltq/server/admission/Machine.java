@@ -20,7 +20,7 @@ public record Machine(
         TimeSource time,
         ScheduledExecutorService sampler,
         RandomGenerator random) {
-    static Machine ofProcess() {
+    public static Machine ofProcess() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new Machine(
                 coreCount,
@@ -28,5 +28,9 @@ public record Machine(
                 TimeSource.SYSTEM,
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("ltq-admission", true)),
                 new Random());
+    }
+
+    public Machine withCoreCount(int newCoreCount) {
+        return new Machine(newCoreCount, cpuUtilization, time, sampler, random);
     }
 }

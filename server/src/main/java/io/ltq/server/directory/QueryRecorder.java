@@ -13,11 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes a log line and metrics for each change of a query's state. Neither names a user, a pod or a credential. */
 public final class QueryRecorder {
-    private static final Logger LOG = LoggerFactory.getLogger(QueryRecorder.class);
     private static final String STOPPED_COUNTER = "ltq.queries";
 
     private static final Duration[] HISTOGRAM_BOUNDS = LongStream.of(
@@ -26,12 +24,14 @@ public final class QueryRecorder {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    private final Logger logger;
     private final MeterRegistry registry;
     private final Timer firstResultTimer;
     private final Timer durationTimer;
     private final Map<QueryDelay.Cause, Timer> delayTimers = new EnumMap<>(QueryDelay.Cause.class);
 
-    public QueryRecorder(MeterRegistry registry) {
+    public QueryRecorder(MeterRegistry registry, Logger logger) {
+        this.logger = logger;
         this.registry = registry;
         firstResultTimer = createHistogram(
                 "ltq.query.first.result", "Time from a query's acceptance to its first row or non-empty preview");
@@ -52,7 +52,7 @@ public final class QueryRecorder {
     /** Records that {@code query} runs here; {@code cause} is {@code submission} or {@code takeover}. */
     void recordStart(QueryHandle query, String cause) {
         registry.counter("ltq.queries.started", "cause", cause).increment();
-        LOG.atDebug()
+        logger.atDebug()
                 .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("cause", cause)
                 .log("Query started");
@@ -93,7 +93,7 @@ public final class QueryRecorder {
         if (query.getTerminalEvent() instanceof QueryEvent.End end) {
             outcome = end.status().getWireName();
         } else if (query.getTerminalEvent() instanceof QueryEvent.Failure failure) {
-            LOG.atWarn()
+            logger.atWarn()
                     .addKeyValue("query_id", query.getIdPrefix())
                     .addKeyValue("code", failure.code().getWireName())
                     .log("Query failed");
@@ -105,7 +105,7 @@ public final class QueryRecorder {
             delayTimers.forEach((delayCause, timer) ->
                     timer.record(delay.msByCause().getOrDefault(delayCause, 0L), TimeUnit.MILLISECONDS));
         }
-        LOG.atInfo()
+        logger.atInfo()
                 .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("outcome", outcome)
                 .addKeyValue("cause", cause)

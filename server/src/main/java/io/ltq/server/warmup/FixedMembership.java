@@ -5,25 +5,17 @@ import io.ltq.cluster.membership.Membership;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PermitGrant;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 
-/** One node's view of a cluster whose members are set once and never fail. Thread-safe. */
-final class FixedMembership implements Membership {
+/** One node's view of a cluster whose members never change. Thread-safe. */
+public final class FixedMembership implements Membership {
+    private final Member self;
+    private final List<Member> members;
     private final FetchPolicy policy;
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private volatile Member self;
-    private volatile List<Member> members;
 
-    FixedMembership(Member self, FetchPolicy policy) {
+    public FixedMembership(Member self, List<Member> members, FetchPolicy policy) {
         this.self = self;
+        this.members = members;
         this.policy = policy;
-        members = List.of(self);
-    }
-
-    void setMembers(Member newSelf, List<Member> newMembers) {
-        self = newSelf;
-        members = newMembers;
-        listeners.forEach(Runnable::run);
     }
 
     @Override
@@ -36,11 +28,9 @@ final class FixedMembership implements Membership {
         return members;
     }
 
-    /** Most documents come from the last member, since most of a real node's come from peers. */
     @Override
     public Member getOwner(int shard) {
-        List<Member> owners = members;
-        return owners.get(Math.min(shard % 8, owners.size() - 1));
+        return members.get(shard % members.size());
     }
 
     @Override
@@ -59,9 +49,7 @@ final class FixedMembership implements Membership {
     }
 
     @Override
-    public void addListener(Runnable listener) {
-        listeners.add(listener);
-    }
+    public void addListener(Runnable listener) {}
 
     @Override
     public void countRequest(int shard) {}

@@ -1,28 +1,24 @@
 package io.ltq.server.warmup;
 
 import io.ltq.fetch.FetchPolicy;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.http.RequestOptions;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Generated pods on two loopback ports, one for each HTTP version. A pod has a profile that links to other pods and to
- * posts. A few documents are denied, absent or redirected, so that compiled code covers those branches too. Thread-safe.
+ * posts. A few documents are denied, absent, redirected, slow or never sent, so that compiled code covers those branches too. Thread-safe.
  */
-final class WarmUpPods implements AutoCloseable {
+public final class WarmUpPods {
     static final String PREFIXES = """
             PREFIX ex: <https://warm-up.invalid/vocabulary#>
             PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
             """;
 
-    private static final String HOST = "127.0.0.1";
+    public static final String HOST = "127.0.0.1";
     private static final int FOLLOW_COUNT = 150;
 
     /** With its profile and reactions, a pod has no more documents than permits. */
@@ -31,19 +27,32 @@ final class WarmUpPods implements AutoCloseable {
     /** One in this many pods uses HTTP/1.1, or is shared by all queries. */
     private static final int RARE_POD_INTERVAL = 8;
 
+    /** A stalled pod delays the end of its query, so most queries have none. */
+    private static final int STALLED_POD_INTERVAL = 4 * FOLLOW_COUNT;
+
     private static final String TURTLE_PREFIXES =
             PREFIXES.replace("PREFIX", "@prefix").replace(">", "> .");
     private static final String TEXT = "The quick brown fox jumps over the lazy dog. ".repeat(12);
 
-    private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
-    private final HttpClient client = vertx.createHttpClient();
-    private final String http1Origin = startServer();
-    private final String http2Origin = startServer();
+    private final Vertx vertx;
+    private final String http1Origin;
+    private final String http2Origin;
 
-    FetchPolicy createPolicy() {
+    public WarmUpPods(Vertx vertx) {
+        this.vertx = vertx;
+        http1Origin = startServer(vertx, this::serveRequest);
+        http2Origin = startServer(vertx, this::serveRequest);
+    }
+
+    public FetchPolicy createPolicy() {
         List<String> origins = List.of(http1Origin, http2Origin);
         return new FetchPolicy(
-                origins.stream().map(origin -> origin + "/*/").toList(), origins, origins, List.of(http2Origin), true);
+                        origins.stream().map(origin -> origin + "/*/").toList(),
+                        origins,
+                        origins,
+                        List.of(http2Origin),
+                        true)
+                .withUniformOrigins(List.of(http2Origin));
     }
 
     /** Different viewers follow mostly different pods. */
@@ -51,25 +60,11 @@ final class WarmUpPods implements AutoCloseable {
         return getProfileUrl((1L + viewerIndex) * (FOLLOW_COUNT + 1));
     }
 
-    /** Requests a document with the client that forwards queries. */
-    CompletableFuture<?> requestDocument() {
-        return client.request(new RequestOptions()
-                        .setAbsoluteURI(http1Origin + "/0/profile")
-                        .setIdleTimeout(5_000))
-                .compose(request -> request.send().compose(HttpClientResponse::body))
-                .toCompletionStage()
-                .toCompletableFuture();
-    }
-
-    @Override
-    public void close() {
-        vertx.close().await();
-    }
-
-    private String startServer() {
+    /** Returns the origin of a new server, which stops with {@code vertx}. */
+    static String startServer(Vertx vertx, Handler<HttpServerRequest> handler) {
         return "http://" + HOST + ":"
                 + vertx.createHttpServer()
-                        .requestHandler(this::serveRequest)
+                        .requestHandler(handler)
                         .listen(0, HOST)
                         .await()
                         .actualPort();
@@ -83,22 +78,34 @@ final class WarmUpPods implements AutoCloseable {
         String[] segments = request.path().split("/", -1);
         long pod = Long.parseLong(segments[1]);
         String name = segments[2];
+        if (pod % STALLED_POD_INTERVAL != STALLED_POD_INTERVAL - 1) {
+            vertx.setTimer(
+                    1 + Math.floorMod(request.path().hashCode(), 100), unused -> sendDocument(request, pod, name));
+        }
+    }
+
+    private void sendDocument(HttpServerRequest request, long pod, String name) {
         HttpServerResponse response = request.response();
         int faultIndex = name.equals("post0") ? (int) (pod % 50) : -1;
+        boolean isPrivate = pod % 2 == 0 && pod > FOLLOW_COUNT;
         if (faultIndex == 0) {
             response.setStatusCode(404).end();
         } else if (faultIndex == 1) {
             response.setStatusCode(301).putHeader(HttpHeaders.LOCATION, "post1").end();
-        } else if (faultIndex == 2
-                || (pod % 2 == 0 && pod > FOLLOW_COUNT && !request.headers().contains(HttpHeaders.AUTHORIZATION))) {
+        } else if (faultIndex == 2 || (isPrivate && !request.headers().contains(HttpHeaders.AUTHORIZATION))) {
             response.setStatusCode(faultIndex == 2 ? 403 : 401).end();
         } else {
-            response.putHeader(HttpHeaders.CONTENT_TYPE, "text/turtle")
-                    .putHeader(HttpHeaders.ETAG, "\"" + pod + name + "\"")
-                    .putHeader(
-                            HttpHeaders.CACHE_CONTROL,
-                            pod % 2 == 0 && pod > FOLLOW_COUNT ? "private, no-cache" : "public, max-age=60")
-                    .end(TURTLE_PREFIXES + createTriples(pod, name));
+            String entityTag = "\"" + pod + name + "\"";
+            response.putHeader(HttpHeaders.CONTENT_TYPE, "text/turtle").putHeader(HttpHeaders.ETAG, entityTag);
+            if (pod % 5 != 0) {
+                response.putHeader(
+                        HttpHeaders.CACHE_CONTROL, isPrivate ? "private, no-cache" : "public, max-age=" + pod % 7);
+            }
+            if (entityTag.equals(request.getHeader(HttpHeaders.IF_NONE_MATCH))) {
+                response.setStatusCode(304).end();
+            } else {
+                response.end(TURTLE_PREFIXES + createTriples(pod, name));
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-/** Compiles the hot paths of a node before it joins its cluster. */
+/** The clients, pods, issuer, membership and log of the private cluster in which a node warms up. */
 @NullMarked
 package io.ltq.server.warmup;
 

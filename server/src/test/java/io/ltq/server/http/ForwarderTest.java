@@ -91,10 +91,12 @@ class ForwarderTest {
     }
 
     @Test
-    void createsRequestsOnOtherThreadsWhileStreamsEnd() {
-        IntStream.range(0, 20_000)
+    void createsRequestsInResponseHandlersAndOnOtherThreadsAtOnce() {
+        IntStream.range(0, 5_000)
                 .parallel()
-                .forEach(index -> postBody("/empty").await());
+                .forEach(index -> postBody("/refused")
+                        .recover(failure -> postBody("/small"))
+                        .await());
 
         assertThat(acceptedConnections).hasSize(1);
     }
@@ -131,8 +133,8 @@ class ForwarderTest {
     }
 
     private static void serveRequest(HttpServerRequest request) {
-        if (request.path().equals("/empty")) {
-            request.response().end();
+        if (request.path().equals("/refused")) {
+            request.response().setStatusCode(503).end();
         } else if (!request.path().equals("/unanswered")) {
             request.response().end(request.path().equals("/large") ? LARGE_BODY : Buffer.buffer("ok"));
         }
