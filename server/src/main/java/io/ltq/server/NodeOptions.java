@@ -95,8 +95,8 @@ public final class NodeOptions {
             paramLabel = "DURATION",
             converter = DurationConverter.class,
             description =
-                    "How long a node runs generated queries before it joins, so that its first real ones are faster (default: 8s).")
-    Duration warmUpDuration = Duration.ofSeconds(8);
+                    "How long a node runs generated queries before it joins, so that its first real ones are faster (default: 20s).")
+    Duration warmUpDuration = Duration.ofSeconds(20);
 
     @Option(
             names = "--target-utilization",

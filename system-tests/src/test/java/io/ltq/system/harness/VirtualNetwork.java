@@ -147,6 +147,7 @@ public final class VirtualNetwork implements AutoCloseable {
                     "node",
                     "--node-id=" + id,
                     "--bind=" + address,
+                    "--warm-up=8s",
                     "--coordinators=" + String.join(",", ENSEMBLE),
                     "--operator-token-file=" + tokenFile));
             arguments.addAll((options.contains(Option.HTTP1_PODS) ? settings.withoutHttp2() : settings).toArguments());

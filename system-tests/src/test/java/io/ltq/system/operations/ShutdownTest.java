@@ -27,8 +27,8 @@ class ShutdownTest {
         "demo --serve, TERM, Ctrl-C stops everything",
         "demo --serve, INT, Ctrl-C stops everything",
         "demo, TERM, Starting 3 nodes",
-        "cluster start --nodes=1 --heap=512m --data-dir=data --allowed-origins-only, TERM, Accepting queries",
-        "cluster start --nodes=1 --heap=512m --data-dir=data --allowed-origins-only, INT, Accepting queries"
+        "cluster start --nodes=1 --heap=512m --warm-up=8s --data-dir=data --allowed-origins-only, TERM, Accepting queries",
+        "cluster start --nodes=1 --heap=512m --warm-up=8s --data-dir=data --allowed-origins-only, INT, Accepting queries"
     })
     void signalLeavesNoProcess(String arguments, String signal, String expectedOutput) throws IOException {
         Path logFile = directory.resolve("output.log");
