@@ -33,14 +33,15 @@ public record QueryRequest(
     public static final int DEFAULT_FETCH_TIMEOUT_MS = 3_000;
     public static final int DEFAULT_MAX_AGE_SECONDS = 60;
     public static final int DEFAULT_PREVIEW_ROWS = 20;
+    public static final int MAX_TIMEOUT_MS = 3_600_000;
 
     public QueryRequest {
         if (query == null || query.isBlank()) {
             throw new LtqException(ErrorCode.INVALID_REQUEST, "query is required");
         }
         requireRange("maxDocuments", maxDocuments, 1, 10_000_000);
-        requireRange("timeoutMs", timeoutMs, 1, 3_600_000);
-        requireRange("fetchTimeoutMs", fetchTimeoutMs, 1, 3_600_000);
+        requireRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
+        requireRange("fetchTimeoutMs", fetchTimeoutMs, 1, MAX_TIMEOUT_MS);
         requireRange("maxAgeSeconds", maxAgeSeconds, 0, Integer.MAX_VALUE);
         requireRange("previewRows", previewRows, 0, 10_000);
     }

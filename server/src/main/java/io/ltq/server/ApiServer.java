@@ -2,6 +2,8 @@ package io.ltq.server;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.api.QueryDelay;
+import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.http.AcceptingTransport;
@@ -55,9 +57,6 @@ final class ApiServer implements AutoCloseable {
     private static final int EVENT_LOOP_COUNT = 2;
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
-
-    /** Longer than the largest {@code timeoutMs}, for which a {@code /sparql} call transfers nothing. */
-    private static final int IDLE_TIMEOUT_SECONDS = 3900;
 
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -236,7 +235,10 @@ final class ApiServer implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setHandle100ContinueAutomatically(true)
-                .setIdleTimeout(IDLE_TIMEOUT_SECONDS);
+                // A /sparql call transfers nothing while its query runs.
+                .setIdleTimeout((int) QueryDelay.MAX_TOTAL
+                        .plusMillis(QueryRequest.MAX_TIMEOUT_MS)
+                        .toSeconds());
     }
 
     private static void addErrorHandler(Router router, ErrorCode code, Function<HttpServerRequest, String> detail) {

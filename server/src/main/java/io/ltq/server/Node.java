@@ -36,9 +36,6 @@ import org.slf4j.LoggerFactory;
 final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-    /** Bounds each step of a shutdown that needs the coordinators or other nodes. */
-    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(7);
-
     private final NodeConfig config;
     private final ResourceStack resources;
     private final ZooKeeperMembership membership;
@@ -141,8 +138,8 @@ final class Node implements AutoCloseable {
                     () -> handover.isDone()
                             && api.queryService.isIdle()
                             && engineLayer.podFetcher.getOpenDocumentCount() == 0,
-                    SHUTDOWN_STEP_TIMEOUT);
-            waitUntil(membership.leaveCluster()::isDone, SHUTDOWN_STEP_TIMEOUT);
+                    ClusterTimes.COORDINATOR_TIMEOUT.plus(ClusterTimes.SILENCE_TIMEOUT));
+            waitUntil(membership.leaveCluster()::isDone, ClusterTimes.COORDINATOR_TIMEOUT);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }

@@ -6,7 +6,6 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.server.auth.ProofVerifier;
 import io.ltq.server.idempotency.KeyRegistry;
-import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,10 +14,6 @@ import java.util.concurrent.CompletableFuture;
  * Thread-safe; no method blocks.
  */
 final class ProofRegistry {
-    /** A proof's iat may lie ahead of one node's clock, and that clock ahead of another's. */
-    private static final Duration RECORD_LIFETIME =
-            ProofVerifier.MAX_CLOCK_DIFFERENCE.multipliedBy(2).plusSeconds(10);
-
     private final KeyRegistry keys;
 
     ProofRegistry(KeyRegistry keys) {
@@ -28,7 +23,9 @@ final class ProofRegistry {
     /** The future fails with {@code invalid_token} if the proof was used before, or with {@code unavailable}. */
     CompletableFuture<Void> spendProof(ProofVerifier.Proof proof) {
         return keys.recordFirstUse(
-                        UUID.nameUUIDFromBytes(proof.hash().getBytes(UTF_8)), proof.maxAge(), RECORD_LIFETIME)
+                        UUID.nameUUIDFromBytes(proof.hash().getBytes(UTF_8)),
+                        proof.maxAge(),
+                        KeyRegistry.MAX_PROPOSAL_AGE)
                 .thenAccept(isFirstUse -> {
                     if (!isFirstUse) {
                         throw new LtqException(ErrorCode.INVALID_TOKEN, "the DPoP proof has been used before");

@@ -130,7 +130,7 @@ record WarmUp(
     }
 
     private static ServerSocket reservePort(ResourceStack resources) throws IOException {
-        return resources.addResource(new ServerSocket(0, 0, InetAddress.getByName(HOST)));
+        return resources.addResource(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
     }
 
     private void deleteDirectory() throws IOException {

@@ -24,6 +24,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.Representation;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.http.IssuerHttpClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PodLookups implements WebLookups {
     private static final String USER = "sign-in";
-    private static final int TIMEOUT_MS = 4000;
     private static final int MAX_OPEN_LOOKUPS = 512;
     private static final int MAX_REDIRECT_COUNT = 5;
     private static final int MAX_JSON_BYTES = 64 << 10;
@@ -96,10 +96,11 @@ public final class PodLookups implements WebLookups {
 
     private CompletableFuture<String> fetchJson(String url, int remainingRedirects) {
         long nowNanos = time.getNanos();
+        int timeoutMs = (int) IssuerHttpClient.RESPONSE_TIMEOUT.toMillis();
         CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>()
-                .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), TIMEOUT_MS, MILLISECONDS);
+                .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), timeoutMs, MILLISECONDS);
         FetchSession session = fetcher.openSession(
-                new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(TIMEOUT_MS), TIMEOUT_MS, 0),
+                new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), timeoutMs, 0),
                 (requestId, result) -> response.complete(result));
         // This representation is JSON of any media type.
         session.requestDocument(
@@ -132,7 +133,7 @@ public final class PodLookups implements WebLookups {
                     .setParameters(Map.of("webId", RdfTerm.ofIri(webId)))
                     .setSeeds(List.of(webId))
                     .setReachability(Reachability.ofRule(Reachability.Rule.NONE))
-                    .setTimeoutMs(TIMEOUT_MS)
+                    .setTimeoutMs((int) IssuerHttpClient.RESPONSE_TIMEOUT.toMillis())
                     .setMaxAgeSeconds(0)
                     .setPreviewRows(0)
                     .build();

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code ath} is checked only if present, because Inrupt's libraries, which most Solid apps use, omit it.
  */
 public final class ProofVerifier {
-    /** How far {@code iat} may lie from this node's clock. Community Solid Server allows as much. */
+    /** How far {@code iat}, or a token's {@code nbf}, may lie from this node's clock. Community Solid Server allows as much. */
     public static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(2);
 
     private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");

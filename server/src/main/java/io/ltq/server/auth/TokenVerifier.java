@@ -40,9 +40,6 @@ final class TokenVerifier {
     private static final int MAX_PROFILE_COUNT = 20_000;
     private static final int MAX_CLAIM_LENGTH = 2048;
 
-    /** Applies to {@code nbf} only: a token that was just issued must work, and an expired one never has to. */
-    private static final Duration CLOCK_SKEW = Duration.ofMinutes(1);
-
     /**
      * The claims of a token.
      *
@@ -152,7 +149,7 @@ final class TokenVerifier {
         if (claims.getNotBeforeTime() != null
                 && claims.getNotBeforeTime()
                         .toInstant()
-                        .isAfter(getCurrentTime().plus(CLOCK_SKEW))) {
+                        .isAfter(getCurrentTime().plus(ProofVerifier.MAX_CLOCK_DIFFERENCE))) {
             throw createRejection(
                     "is not valid before " + claims.getNotBeforeTime().toInstant());
         }

@@ -1,5 +1,6 @@
 package io.ltq.server.directory;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.membership.Membership;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -9,12 +10,6 @@ import java.util.function.BooleanSupplier;
  * so they must be abandoned for their clients to resume them elsewhere. Polled by one thread.
  */
 public final class PartitionDetector {
-    /** Longer than a coordinator election, which suspends the lease of every node and moves no query. */
-    private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(8);
-
-    /** Long enough for an overloaded node to reconnect and rejoin, since its queries would all traverse again. */
-    private static final Duration LEASE_TIMEOUT_WITHOUT_PEERS = Duration.ofSeconds(5);
-
     private final Membership membership;
     private final BooleanSupplier peersResponding;
     private Duration timeWithoutLease = Duration.ZERO;
@@ -28,6 +23,12 @@ public final class PartitionDetector {
     public boolean detectPartition(Duration pollInterval) {
         timeWithoutLease = membership.hasLease() ? Duration.ZERO : timeWithoutLease.plus(pollInterval);
         boolean peersLost = membership.getMembers().size() > 1 && !peersResponding.getAsBoolean();
-        return timeWithoutLease.compareTo(peersLost ? LEASE_TIMEOUT_WITHOUT_PEERS : LEASE_TIMEOUT) >= 0;
+        // An overloaded node gets the time to reconnect. While peers respond, the coordinators may be replacing a
+        // silent
+        // leader, which suspends every lease and moves no query.
+        Duration timeout = peersLost
+                ? ClusterTimes.HANDSHAKE_TIMEOUT
+                : ClusterTimes.SILENCE_TIMEOUT.plus(ClusterTimes.COORDINATOR_TIMEOUT);
+        return timeWithoutLease.compareTo(timeout) >= 0;
     }
 }

@@ -46,7 +46,7 @@ final class ForwardedCall {
             request.exceptionHandler(failure -> failAttempt("closed the connection"));
             if (completion.future().isComplete()) {
                 // Vert.x counts a stream that is reset before its headers as open forever.
-                request.setChunked(true).sendHead();
+                request.setChunked(true).writeHead();
             } else {
                 request.send(call.getBody())
                         .onSuccess(this::relayBody)

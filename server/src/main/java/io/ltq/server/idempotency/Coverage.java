@@ -31,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * node adopts the missed sources of the nodes from which it imports.
  */
 final class Coverage {
-    /** Bounds the wait for a member that does not answer although it is not removed. */
-    private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(30);
-
-    /** No proposal has a greater age. */
-    private static final Duration GAP_LIFETIME = Duration.ofMinutes(5);
-
     /** The import from {@code source}, which has already supplied this node's keys among {@code importedIds}. */
     record Import(Member source, List<Member> members, Set<String> importedIds, long departureCount) {}
 
@@ -120,7 +114,7 @@ final class Coverage {
     }
 
     Map<String, Long> reportMissedSources() {
-        return missedImports.createReport(GAP_LIFETIME);
+        return missedImports.createReport(KeyRegistry.MAX_PROPOSAL_AGE);
     }
 
     List<Member> getMembers() {
@@ -180,12 +174,13 @@ final class Coverage {
     List<Set<String>> completeCatchUp() {
         long nowNanos = time.getNanos();
         if (catchUpStartNanos == null
-                || (!listPendingImports().isEmpty() && nowNanos - catchUpStartNanos < IMPORT_TIMEOUT.toNanos())) {
+                || (!listPendingImports().isEmpty()
+                        && nowNanos - catchUpStartNanos < KeyRegistry.ASSUMED_KEY_AGE.toNanos())) {
             return null;
         }
         catchUpStartNanos = null;
         if (!hasCaughtUp) {
-            Set<String> missedIds = missedImports.listSourceIds(self.nodeId(), GAP_LIFETIME);
+            Set<String> missedIds = missedImports.listSourceIds(self.nodeId(), KeyRegistry.MAX_PROPOSAL_AGE);
             gaps.add(new Gap(Set.copyOf(Sets.union(idsSinceCatchUp, missedIds)), nowNanos));
         }
         hasCaughtUp = true;
@@ -193,8 +188,8 @@ final class Coverage {
         idsSinceCatchUp.addAll(memberIds);
         formerIdLists.forEach(nodeIds -> gaps.add(new Gap(nodeIds, nowNanos)));
         formerIdLists = List.of(memberIds);
-        gaps.removeIf(gap -> nowNanos - gap.startedAtNanos() > GAP_LIFETIME.toNanos()
-                || countAbsentNodes(gap.nodeIds(), GAP_LIFETIME)
+        gaps.removeIf(gap -> nowNanos - gap.startedAtNanos() > KeyRegistry.MAX_PROPOSAL_AGE.toNanos()
+                || countAbsentNodes(gap.nodeIds(), KeyRegistry.MAX_PROPOSAL_AGE)
                         <= Math.min(Rendezvous.REGISTRAR_COUNT, gap.nodeIds().size()) / 2);
         List<Set<String>> idLists = new ArrayList<>(formerIdLists);
         gaps.forEach(gap -> idLists.add(gap.nodeIds()));

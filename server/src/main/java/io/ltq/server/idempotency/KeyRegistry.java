@@ -1,6 +1,7 @@
 package io.ltq.server.idempotency;
 
 import io.ltq.api.QueryDelay;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
@@ -31,15 +32,14 @@ import java.util.function.Function;
  * bindings; see {@link Coverage}.
  */
 public final class KeyRegistry implements AutoCloseable {
-    /** A key, unlike a proof, does not tell its age. It waits this long for registrars that have all left. */
+    /** A key, unlike a proof, does not tell its age. It waits this long for registrars that have left or do not answer. */
     static final Duration ASSUMED_KEY_AGE = Duration.ofSeconds(30);
 
-    /** Covers a change of the members and the imports after it, and leaves time within a client's response timeout. */
-    private static final Duration BALLOT_TIMEOUT = Duration.ofSeconds(2);
+    /** No proposal is older, although a proof's iat may lie ahead of one node's clock, and that clock ahead of another's. */
+    public static final Duration MAX_PROPOSAL_AGE = Duration.ofMinutes(5);
 
-    private static final long RETRY_INTERVAL_MILLIS = 100;
-    private static final Executor RETRY_EXECUTOR =
-            CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(
+            ClusterTimes.TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
     private static final String NO_QUERY_ID = "";
 
     private static final Executor REPAIR_EXECUTOR =
@@ -83,7 +83,8 @@ public final class KeyRegistry implements AutoCloseable {
     /** Must be called once the routes are served, or this node would miss the proposals between its import and then. */
     public void startImports() {
         BindingImporter importer = new BindingImporter(membership.getSelf().nodeId(), registrar, peers, importThread);
-        importThread.scheduleWithFixedDelay(importer::startImports, 0, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        importThread.scheduleWithFixedDelay(
+                importer::startImports, 0, ClusterTimes.TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public void addRoutes(Router router) {
@@ -143,10 +144,11 @@ public final class KeyRegistry implements AutoCloseable {
 
     private CompletableFuture<String> repeatBallot(Request request) {
         return holdBallot(request)
-                .exceptionallyCompose(undecided -> time.getNanos() - request.startNanos() >= BALLOT_TIMEOUT.toNanos()
-                        ? CompletableFuture.failedFuture(undecided)
-                        : CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
-                                .thenCompose(unused -> repeatBallot(request)));
+                .exceptionallyCompose(
+                        undecided -> time.getNanos() - request.startNanos() >= ClusterTimes.SILENCE_TIMEOUT.toNanos()
+                                ? CompletableFuture.failedFuture(undecided)
+                                : CompletableFuture.runAsync(() -> {}, RETRY_EXECUTOR)
+                                        .thenCompose(unused -> repeatBallot(request)));
     }
 
     private CompletableFuture<String> holdBallot(Request request) {
