@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleUnaryOperator;
+import org.slf4j.LoggerFactory;
 
 /** One node process, assembled from the production classes as in {@code io.ltq.server.Node}, without the HTTP API and BookKeeper. */
 final class SimulatedNode {
@@ -119,7 +120,12 @@ final class SimulatedNode {
                 membership, new SimulatedLogStore(cluster, member, host, process.createThread()), readiness);
         localQueries = new LocalQueries(LogStoreConfig.DEFAULT_RETENTION, 64 * MIB, process);
         launcher = new QueryLauncher(
-                access, engine, admission, localQueries, new QueryRecorder(new CompositeMeterRegistry()), workers);
+                access,
+                engine,
+                admission,
+                localQueries,
+                new QueryRecorder(new CompositeMeterRegistry(), LoggerFactory.getLogger(QueryRecorder.class)),
+                workers);
         directory = new QueryDirectory(access, localQueries, launcher, workers);
         startPartitionDetector();
         membership.joinCluster(podFetcher::stopUnauthorizedSends);
