@@ -57,7 +57,10 @@ public final class Forwarder {
         long timeoutMillis = ClusterTimes.SILENCE_TIMEOUT.toMillis();
         return connections
                 .createRequest(member, options.setIdleTimeout(timeoutMillis))
-                .compose(request -> request.send(body)
+                // The future reports a failure, which Vert.x would also log without these handlers.
+                .compose(request -> request.exceptionHandler(failure -> {})
+                        .send(body)
+                        .map(response -> response.exceptionHandler(failure -> {}))
                         .expecting(HttpResponseExpectation.SC_OK)
                         .compose(HttpClientResponse::body))
                 .timeout(timeoutMillis, TimeUnit.MILLISECONDS);

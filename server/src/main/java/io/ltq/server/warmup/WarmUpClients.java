@@ -138,7 +138,8 @@ public final class WarmUpClients implements AutoCloseable {
             String nodeUrl = nodes.get(nodeIndex % nodes.size()).url();
             issuer.authorizeRequest(options, nodeUrl, user, usesDpop);
             return client.request(options.setAbsoluteURI(nodeUrl + options.getURI()))
-                    .compose(request -> request.send(body)
+                    .compose(request -> request.exceptionHandler(failure -> {})
+                            .send(body)
                             .expecting(HttpResponseExpectation.SC_SUCCESS)
                             .compose(response -> response.exceptionHandler(failure -> {})
                                     .end()
