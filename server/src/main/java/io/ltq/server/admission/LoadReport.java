@@ -25,6 +25,9 @@ public record LoadReport(float utilization, float delaySeconds, float windowSize
         public static final Load NONE = new Load(0, 0);
     }
 
+    /** Caps a node's part in the mean delay, so that one machine's stall does not cost the window a minute of growth. */
+    private static final int MAX_DELAY_TO_TARGET = 12;
+
     private static final int ENCODED_BYTES = 7 * Float.BYTES;
 
     /** Encodes the report of a node that cannot start queries. */
@@ -45,11 +48,11 @@ public record LoadReport(float utilization, float delaySeconds, float windowSize
                         new Load(input.getFloat(), input.getFloat()));
     }
 
-    /** Returns the mean of {@code reports}, which must not be empty. */
+    /** Returns the mean of {@code reports}, which must not be empty, with each delay capped. */
     static LoadReport average(List<LoadReport> reports) {
         return new LoadReport(
                 averageField(reports, LoadReport::utilization),
-                averageField(reports, LoadReport::delaySeconds),
+                averageField(reports, report -> Math.min(report.delaySeconds, MAX_DELAY_TO_TARGET * WorkWindow.TARGET_DELAY_SECONDS)),
                 averageField(reports, LoadReport::windowSize),
                 averageLoad(reports, false),
                 averageLoad(reports, true));

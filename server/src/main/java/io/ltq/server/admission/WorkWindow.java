@@ -17,8 +17,8 @@ final class WorkWindow {
 
     private static final double MAX_BASELINE_SECONDS = 0.012;
 
-    /** Every query waits for the slowest owner, whose queue hardly shows in the mean of a large cluster. */
-    private static final double MAX_NODE_DELAY_SECONDS = 0.15;
+    /** Every query waits for the slowest owner, whose delay beyond this scales the window down for as long as it lasts. */
+    static final double MAX_NODE_DELAY_SECONDS = 0.3;
 
     /** What a JVM can carry before it has compiled its hot paths. */
     private static final double INITIAL_SIZE_PER_CORE = 10_000;
@@ -50,6 +50,7 @@ final class WorkWindow {
     private final double maxUtilization;
     private final MovingAverage baselineSeconds = new MovingAverage(CONVERGENCE_SECONDS, 0);
     private double size;
+    private double usableShare = 1;
     private double delayLoad;
     private double secondsSinceDecrease = RECOVERY_SECONDS;
 
@@ -66,9 +67,8 @@ final class WorkWindow {
         if (cluster.utilization() < MAX_BASELINE_UTILIZATION || cluster.delaySeconds() < baselineSeconds.getMean()) {
             baselineSeconds.addSample(Math.min(cluster.delaySeconds(), MAX_BASELINE_SECONDS), intervalSeconds);
         }
-        delayLoad = Math.max(
-                (cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS,
-                maxDelaySeconds / MAX_NODE_DELAY_SECONDS);
+        delayLoad = Math.max(0, cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS;
+        usableShare = MAX_NODE_DELAY_SECONDS / Math.max(MAX_NODE_DELAY_SECONDS, maxDelaySeconds);
         double load = Math.max(delayLoad, cluster.utilization() / maxUtilization);
         secondsSinceDecrease = load > 1 ? 0 : secondsSinceDecrease + intervalSeconds;
         // Short queries are limited by their rate while little of their work is in flight.
@@ -77,6 +77,8 @@ final class WorkWindow {
         double changePerSecond = -DECAY_PER_SECOND;
         if (load > 1) {
             changePerSecond = -MAX_DECREASE_PER_SECOND * (1 - 1 / load);
+        } else if (usableShare < 1) {
+            changePerSecond = 0;
         } else if (size < initialSize) {
             changePerSecond = MAX_GROWTH_PER_SECOND * (1 - delayLoad);
         } else if (fill > LIMITING_FILL - MAX_RESERVED_FILL * (1 - delayLoad)) {
@@ -96,8 +98,13 @@ final class WorkWindow {
         return size;
     }
 
+    /** Returns the part of the size that the slowest node's queue allows now. */
+    double getUsableSize() {
+        return usableShare * size;
+    }
+
     /** Returns 1 if no work waits and none has lately, and 0 at the target delay. */
     double getHeadroom() {
-        return Math.max(0, 1 - delayLoad) * Math.min(1, secondsSinceDecrease / RECOVERY_SECONDS);
+        return Math.max(0, usableShare - delayLoad) * Math.min(1, secondsSinceDecrease / RECOVERY_SECONDS);
     }
 }

@@ -131,6 +131,22 @@ class ClusterAdmissionTest {
     }
 
     @Test
+    void regainsItsCapacityAsSoonAsAStalledOwnerHasCaughtUp() {
+        SimulatedCluster cluster = createUniformCluster(60);
+        cluster.offerLoad(40, 2 * CAPACITY);
+        cluster.nodes.get(0).jitterSeconds = 0.6;
+        SimulatedClient duringStall = cluster.offerLoad(8, 2 * CAPACITY);
+        cluster.nodes.get(0).jitterSeconds = 0;
+        cluster.offerLoad(2, 2 * CAPACITY);
+
+        SimulatedClient afterStall = cluster.offerLoad(5, 2 * CAPACITY);
+
+        assertThat(duringStall.getAcceptedRate()).isLessThan(0.5 * CAPACITY);
+        assertThat(afterStall.getAcceptedRate()).isGreaterThan(0.9 * CAPACITY);
+        assertThat(afterStall.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+    }
+
+    @Test
     void keepsItsCapacityBesideOneNodeAtHalfSpeed() {
         SimulatedCluster cluster = createUniformCluster(60);
         cluster.nodes.get(0).speed = 0.5;
