@@ -51,7 +51,7 @@ final class EngineLayer {
                 membership,
                 LocalFetcher.of(podFetcher),
                 () -> api.isDone() ? api.join().encodeLoadReport() : LoadReport.encodeNotReady(),
-                threads.networkLoops(),
+                threads.peerLoops(),
                 threads.historyDecoders(),
                 time));
         engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());

@@ -9,15 +9,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
 
 /**
- * Queries run on other event loops than the connections to pods and peers; see journal/thread-layout.md. The parsing of
- * large documents has its own threads, so that neither waits for it.
+ * The connections to pods, those to peers, and the queries each have their own event loops; see journal/thread-layout.md.
+ * The parsing of large documents has its own threads, so that no loop waits for it.
  */
 record EngineThreads(
-        EventLoopGroup networkLoops, EventLoopGroup queryLoops, Executor parsers, Executor historyDecoders) {
+        EventLoopGroup networkLoops, EventLoopGroup peerLoops, EventLoopGroup queryLoops, Executor parsers, Executor historyDecoders) {
     static EngineThreads start(ResourceStack resources) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new EngineThreads(
                 createEventLoops(resources, coreCount - coreCount / 4, "ltq-network"),
+                createEventLoops(resources, coreCount - coreCount / 2, "ltq-peer"),
                 createEventLoops(resources, coreCount - coreCount / 2, "ltq-query"),
                 resources.addPool(ThreadPools.createCpuPool("ltq-parser")),
                 resources.addPool(ThreadPools.createCpuPool("ltq-replay")));
