@@ -28,17 +28,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * several requests, so the tick's period is proportional to the number of HTTP/2 connections that it writes to. Ticks fall on
  * multiples of their period on the monotonic clock, so the loops of a process wake the network stack together.
  *
- * <p>Background waiters get a bounded share of each period, so that a backlog waits in their inbox, where others pass it,
+ * <p>Background waiters are accepted only while the tick is on time, so that a backlog waits in their inbox, where others pass it,
  * instead of in the sockets. Confined to its event loop, except where a method says otherwise.
  */
 final class FetchLoop implements SchedulerHost {
     /** The demand per second from which requests are batched. */
     private static final int MIN_BATCHING_DEMAND = 1000;
 
-    /** Accepting a request is about a fifth of its total cost. The lower share applies while ticks are late. */
-    private static final double BACKGROUND_SHARE = 0.5;
-
-    private static final double SATURATED_BACKGROUND_SHARE = 0.2;
+    /** The share of a loop's time that background waiters get however late it is. Accepting is a fifth of their cost. */
+    private static final double MIN_BACKGROUND_SHARE = 0.05;
 
     /** Only the end of a query waits for its background requests, and it may be several times as late as its rows. */
     private static final int BACKGROUND_DELAY_DIVISOR = 5;
@@ -229,8 +227,8 @@ final class FetchLoop implements SchedulerHost {
         clock.beginTick();
         clock.markQueue(eventLoop);
         long nowNanos = clock.getMonotonicNanos();
-        double backgroundShare = nowNanos - nextTickNanos > TICK_NANOS ? SATURATED_BACKGROUND_SHARE : BACKGROUND_SHARE;
-        long backgroundNanos = (long) (backgroundShare * Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS));
+        long backgroundDeadlineNanos = nextTickNanos + TICK_NANOS;
+        long minBackgroundNanos = (long) (MIN_BACKGROUND_SHARE * Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS));
         long periodNanos = choosePeriodNanos();
         lastTickNanos = nowNanos;
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
@@ -241,7 +239,7 @@ final class FetchLoop implements SchedulerHost {
         }
         scheduler.runTimers();
         clock.updateTime();
-        backgroundInbox.acceptWaiters(clock.getMonotonicNanos() + backgroundNanos);
+        backgroundInbox.acceptWaiters(Math.max(backgroundDeadlineNanos, clock.getMonotonicNanos() + minBackgroundNanos));
         runMaintenance();
         writtenConnectionCount = client.sendRequests(true);
     }
