@@ -239,7 +239,8 @@ final class FetchLoop implements SchedulerHost {
         }
         scheduler.runTimers();
         clock.updateTime();
-        backgroundInbox.acceptWaiters(Math.max(backgroundDeadlineNanos, clock.getMonotonicNanos() + minBackgroundNanos));
+        backgroundInbox.acceptWaiters(
+                Math.max(backgroundDeadlineNanos, clock.getMonotonicNanos() + minBackgroundNanos));
         runMaintenance();
         writtenConnectionCount = client.sendRequests(true);
     }

@@ -74,8 +74,8 @@ final class AdmissionPolicy {
 
         private void refillTokens(double seconds) {
             double speed = getRelativeSpeed();
-            double unusedWork =
-                    Math.max(0, window.getUsableSize() - cluster.getLoad(isBackground).work());
+            double unusedWork = Math.max(
+                    0, window.getUsableSize() - cluster.getLoad(isBackground).work());
             takenWork = Math.max(
                     0,
                     Math.min(takenWork, 2 * getBurstWork())

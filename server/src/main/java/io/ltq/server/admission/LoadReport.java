@@ -52,7 +52,9 @@ public record LoadReport(float utilization, float delaySeconds, float windowSize
     static LoadReport average(List<LoadReport> reports) {
         return new LoadReport(
                 averageField(reports, LoadReport::utilization),
-                averageField(reports, report -> Math.min(report.delaySeconds, MAX_DELAY_TO_TARGET * WorkWindow.TARGET_DELAY_SECONDS)),
+                averageField(
+                        reports,
+                        report -> Math.min(report.delaySeconds, MAX_DELAY_TO_TARGET * WorkWindow.TARGET_DELAY_SECONDS)),
                 averageField(reports, LoadReport::windowSize),
                 averageLoad(reports, false),
                 averageLoad(reports, true));
