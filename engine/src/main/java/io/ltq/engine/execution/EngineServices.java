@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.engine.traversal.loading.LoaderResources;
@@ -11,9 +12,10 @@ record EngineServices(
         EngineConfig config,
         LoaderResources loaderResources,
         EngineStatistics statistics,
-        Supplier<? extends ScheduledExecutorService> queryThreads) {
+        Supplier<? extends ScheduledExecutorService> queryThreads,
+        LoadingCache<ScheduledExecutorService, SliceQueue> sliceQueues) {
     EngineServices withFetcher(DocumentFetcher fetcher) {
-        return new EngineServices(config, loaderResources.withFetcher(fetcher), statistics, queryThreads);
+        return new EngineServices(config, loaderResources.withFetcher(fetcher), statistics, queryThreads, sliceQueues);
     }
 
     TimeSource getTimeSource() {

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
@@ -53,7 +54,12 @@ public final class QueryEngine {
                         timeSource),
                 new ExpansionPermits(config.getExpansionPermitCount()),
                 timeSource);
-        services = new EngineServices(config, loaderResources, new EngineStatistics(loaderResources), queryThreads);
+        services = new EngineServices(
+                config,
+                loaderResources,
+                new EngineStatistics(loaderResources),
+                queryThreads,
+                Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(executor -> new SliceQueue()));
     }
 
     private QueryEngine(EngineServices services, Executor backgroundPool) {

@@ -12,6 +12,7 @@ import io.ltq.engine.spi.TimeSource;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,8 +56,9 @@ final class QueryRunner implements QueryState.Control {
         this.log = log;
         TimeSource timeSource = services.getTimeSource();
         state = new QueryState(logged);
-        scheduler =
-                new SliceScheduler(services.queryThreads().get(), timeSource, this::runSlice, () -> stopQuery(null));
+        ScheduledExecutorService executor = services.queryThreads().get();
+        scheduler = new SliceScheduler(
+                executor, services.sliceQueues().get(executor), timeSource, this::runSlice, () -> stopQuery(null));
         committer = new ResultCommitter(
                 log, state, logged.dictionary(), services.config().getMaxRowBytes(), scheduler::wakeUp);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));

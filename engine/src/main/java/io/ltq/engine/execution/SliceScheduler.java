@@ -1,6 +1,7 @@
 package io.ltq.engine.execution;
 
 import io.ltq.engine.spi.TimeSource;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
@@ -13,13 +14,26 @@ import org.jspecify.annotations.Nullable;
  * Runs one query's slices on an executor that it shares with other queries. At most one slice is queued or running, so
  * any number of wake-ups during a slice cost one task, and slices never overlap even on a multi-threaded executor.
  *
+ * <p>A wait matters in proportion to a query's age, so the slices of younger queries go first; see
+ * journal/slice-order.md. Each task of the executor therefore runs the earliest slice of the shared {@link SliceQueue}.
+ *
  * <p>{@link #wakeUp} is thread-safe; the other methods are called from a slice.
  */
 final class SliceScheduler {
     /** Without it, a deadline that a fault has paused just before its expiry would make the timer fire continuously. */
     private static final long MIN_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final int AGE_PER_SLACK = 16;
+
+    /** Makes a query that never runs out of work yield to the others, however young it is. */
+    private static final long SLACK_NANOS_PER_SLICE = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** Queries with this slack take turns, so none starves. */
+    private static final long MAX_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final ScheduledExecutorService executor;
+    private final SliceQueue queue;
+    private final long createdAtNanos;
     private final TimeSource timeSource;
     private final BooleanSupplier slice;
     private final Runnable rejectionHandler;
@@ -28,33 +42,34 @@ final class SliceScheduler {
 
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtNanos;
+    private long consecutiveSliceCount;
     private volatile boolean hasTimerFired;
 
     /**
      * Creates an idle scheduler.
      *
+     * @param queue shared by all schedulers of {@code executor}
      * @param slice does a bounded amount of work and returns whether more remains
      * @param rejectionHandler runs instead of all further slices if the executor has shut down
      */
     SliceScheduler(
             ScheduledExecutorService executor,
+            SliceQueue queue,
             TimeSource timeSource,
             BooleanSupplier slice,
             Runnable rejectionHandler) {
         this.executor = executor;
+        this.queue = queue;
         this.timeSource = timeSource;
         this.slice = slice;
         this.rejectionHandler = rejectionHandler;
+        createdAtNanos = timeSource.getNanos();
     }
 
     /** Ensures that a slice starts after this call. */
     void wakeUp() {
         if (wakeUpCount.getAndIncrement() == 0) {
-            try {
-                executor.execute(this::runSlice);
-            } catch (RejectedExecutionException e) {
-                rejectionHandler.run();
-            }
+            submitSlice(executor);
         }
     }
 
@@ -83,13 +98,22 @@ final class SliceScheduler {
 
     private void runSlice() {
         int servedCount = wakeUpCount.get();
-        if (slice.getAsBoolean() || wakeUpCount.addAndGet(-servedCount) > 0) {
-            try {
-                // Unlike a task that resubmits itself, a timer lets the event loop poll its sockets first.
-                executor.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
-            } catch (RejectedExecutionException e) {
-                rejectionHandler.run();
-            }
+        boolean hasWork = slice.getAsBoolean();
+        consecutiveSliceCount = hasWork ? consecutiveSliceCount + 1 : 0;
+        if (hasWork || wakeUpCount.addAndGet(-servedCount) > 0) {
+            // Unlike a task that resubmits itself, a timer lets the event loop run its other timers first.
+            submitSlice(task -> executor.schedule(task, 0, TimeUnit.NANOSECONDS));
+        }
+    }
+
+    private void submitSlice(Executor submitter) {
+        long nowNanos = timeSource.getNanos();
+        long slackNanos = (nowNanos - createdAtNanos) / AGE_PER_SLACK + consecutiveSliceCount * SLACK_NANOS_PER_SLICE;
+        queue.addScheduler(this, nowNanos + Math.min(slackNanos, MAX_SLACK_NANOS));
+        try {
+            submitter.execute(() -> queue.removeEarliest().runSlice());
+        } catch (RejectedExecutionException e) {
+            queue.removeEarliest().rejectionHandler.run();
         }
     }
 }
