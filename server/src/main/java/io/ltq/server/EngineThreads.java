@@ -13,7 +13,11 @@ import java.util.stream.StreamSupport;
  * The parsing of large documents has its own threads, so that no loop waits for it.
  */
 record EngineThreads(
-        EventLoopGroup networkLoops, EventLoopGroup peerLoops, EventLoopGroup queryLoops, Executor parsers, Executor historyDecoders) {
+        EventLoopGroup networkLoops,
+        EventLoopGroup peerLoops,
+        EventLoopGroup queryLoops,
+        Executor parsers,
+        Executor historyDecoders) {
     static EngineThreads start(ResourceStack resources) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return new EngineThreads(

@@ -29,6 +29,9 @@ final class AdmissionPolicy {
     /** The time in which a bucket receives the unused window. It exceeds the age of reports, so the rate is stable. */
     static final double REFILL_SECONDS = 0.5;
 
+    /** The standing delay at which a node refuses whatever its bucket holds. */
+    static final double MAX_DELAY_SECONDS = 0.3;
+
     /** The bucket of a single node, in windows. The arrivals at many nodes vary less in sum, so each needs less. */
     private static final double SINGLE_NODE_BURST = 1.5;
 
@@ -95,7 +98,7 @@ final class AdmissionPolicy {
         private boolean isOverloaded() {
             double memoryLimit = isBackground ? MAX_BACKGROUND_MEMORY_UTILIZATION : MAX_MEMORY_UTILIZATION;
             return isStalled
-                    || sample.delaySeconds() >= WorkWindow.MAX_NODE_DELAY_SECONDS
+                    || sample.delaySeconds() >= MAX_DELAY_SECONDS
                     || sample.memoryUtilization() >= memoryLimit
                     || (isBackground && sample.hasPoolBacklog())
                     || isBacklog(inFlight.getCompetingWork(isBackground));

@@ -19,7 +19,7 @@ final class QueueMonitor {
     private static final double BASE_DELAY_SECONDS = 0.001;
 
     /** The delay that stands for a connection backlog, whose length is not measured. It makes the node refuse. */
-    private static final double CONNECTION_BACKLOG_SECONDS = 2 * WorkWindow.MAX_NODE_DELAY_SECONDS;
+    private static final double CONNECTION_BACKLOG_SECONDS = 2 * AdmissionPolicy.MAX_DELAY_SECONDS;
 
     /**
      * The delay that stands for one query per loop whose bodies wait for a thread. Queries take turns, so a probe sees only

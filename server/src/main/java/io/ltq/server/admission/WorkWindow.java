@@ -18,7 +18,7 @@ final class WorkWindow {
     private static final double MAX_BASELINE_SECONDS = 0.012;
 
     /** Every query waits for the slowest owner, whose delay beyond this scales the window down for as long as it lasts. */
-    static final double MAX_NODE_DELAY_SECONDS = 0.3;
+    private static final double MAX_NODE_DELAY_SECONDS = AdmissionPolicy.MAX_DELAY_SECONDS / 2;
 
     /** What a JVM can carry before it has compiled its hot paths. */
     private static final double INITIAL_SIZE_PER_CORE = 10_000;
@@ -68,7 +68,7 @@ final class WorkWindow {
             baselineSeconds.addSample(Math.min(cluster.delaySeconds(), MAX_BASELINE_SECONDS), intervalSeconds);
         }
         delayLoad = Math.max(0, cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS;
-        usableShare = Math.pow(Math.max(1, maxDelaySeconds / MAX_NODE_DELAY_SECONDS), -2);
+        usableShare = MAX_NODE_DELAY_SECONDS / Math.max(MAX_NODE_DELAY_SECONDS, maxDelaySeconds);
         double load = Math.max(delayLoad, cluster.utilization() / maxUtilization);
         secondsSinceDecrease = load > 1 ? 0 : secondsSinceDecrease + intervalSeconds;
         // Short queries are limited by their rate while little of their work is in flight.

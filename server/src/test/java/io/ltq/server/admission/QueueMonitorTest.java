@@ -86,7 +86,7 @@ class QueueMonitorTest {
         backlogExtent = BacklogExtent.WIDESPREAD;
         IntStream.range(0, 8).forEach(sample -> monitor.sampleQueues(0.1));
 
-        assertThat(monitor.sampleQueues(0.1)).isGreaterThan(WorkWindow.MAX_NODE_DELAY_SECONDS);
+        assertThat(monitor.sampleQueues(0.1)).isGreaterThan(AdmissionPolicy.MAX_DELAY_SECONDS);
     }
 
     @Test
