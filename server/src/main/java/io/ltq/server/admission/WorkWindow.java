@@ -68,7 +68,9 @@ final class WorkWindow {
             baselineSeconds.addSample(Math.min(cluster.delaySeconds(), MAX_BASELINE_SECONDS), intervalSeconds);
         }
         delayLoad = Math.max(0, cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS;
-        usableShare = MAX_NODE_DELAY_SECONDS / Math.max(MAX_NODE_DELAY_SECONDS, maxDelaySeconds);
+        usableShare = Math.min(
+                usableShare + intervalSeconds / RECOVERY_SECONDS,
+                MAX_NODE_DELAY_SECONDS / Math.max(MAX_NODE_DELAY_SECONDS, maxDelaySeconds));
         double load = Math.max(delayLoad, cluster.utilization() / maxUtilization);
         secondsSinceDecrease = load > 1 ? 0 : secondsSinceDecrease + intervalSeconds;
         // Short queries are limited by their rate while little of their work is in flight.

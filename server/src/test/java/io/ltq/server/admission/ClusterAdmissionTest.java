@@ -131,13 +131,13 @@ class ClusterAdmissionTest {
     }
 
     @Test
-    void regainsItsCapacityAsSoonAsAStalledOwnerHasCaughtUp() {
+    void regainsItsCapacityWithinEightSecondsOfOneOwnersStall() {
         SimulatedCluster cluster = createUniformCluster(60);
         cluster.offerLoad(40, 2 * CAPACITY);
         cluster.nodes.get(0).jitterSeconds = 0.6;
         SimulatedClient duringStall = cluster.offerLoad(8, 2 * CAPACITY);
         cluster.nodes.get(0).jitterSeconds = 0;
-        cluster.offerLoad(2, 2 * CAPACITY);
+        cluster.offerLoad(8, 2 * CAPACITY);
 
         SimulatedClient afterStall = cluster.offerLoad(5, 2 * CAPACITY);
 
