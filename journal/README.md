@@ -7,6 +7,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 
 - [The demand rule](demand-rule.md)
 - [The memory and CPU time of guards](demand-guard-cost.md)
+- [The cost and latency of `demand` in whole nodes](demand-node-cost.md)
 - [Scheduling links under top-k](demand-top-k.md)
 - [Link priority](link-priority.md)
 - [Parameters, required documents and incomplete patterns](parameters.md)

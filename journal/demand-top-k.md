@@ -29,3 +29,14 @@ likes until every stalled post had timed out. On the reference top 20 this specu
 They are a preview of the query itself in an evaluator of its own, because the client's previews are paced, limited to `previewRows`, and may not project the
 key. Aggregates and trailing OPTIONALs that cannot move a key are removed from it. Reviews took 2.5% of the executor's time on the reference mix in a local
 profile. Once only provisional requests are open, every batch of responses causes a review, since any may make the rest speculative.
+
+## The first preview
+With 110 listings, the share of the first five is a single post, whereas `query` takes the fastest of many. The target is therefore at least eight until a listed member has been read.
+These are means of 100 feeds over healthy dated containers, on a simulated clock. It has no pod limit, which favors `query`.
+
+| Policy | First result, ms | Documents |
+| --- | --- | --- |
+| The share alone | 621 | 273 |
+| At least four | 582 | 276 |
+| **At least eight** | 570 | 280 |
+| `query` | 548 | 4,825 |
