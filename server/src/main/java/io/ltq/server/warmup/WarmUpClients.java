@@ -25,8 +25,11 @@ import java.util.function.IntFunction;
  * runs for each document, and lookups of one document the code that runs for each call. Thread-safe.
  */
 public final class WarmUpClients implements AutoCloseable {
-    private static final int FEED_CLIENT_COUNT = 24;
-    private static final int LOOKUP_CLIENT_COUNT = 4;
+    private static final int MAX_FEED_CLIENT_COUNT = 24;
+
+    /** Of each kind. Each of the first feeds that end adds a client, because a cold JVM would let many time out. */
+    private static final int INITIAL_CLIENT_COUNT = 4;
+
     private static final String FEED_PATTERN = """
             { <%s> ex:city ?city ; ex:list ?list . ?list ex:follows ?author . ?author ex:name ?name ; ex:post ?post .
               ?post ex:mentions ?city ; ex:created ?created ; ex:text ?text ; ex:size ?size FILTER(?size > 1)
@@ -53,15 +56,14 @@ public final class WarmUpClients implements AutoCloseable {
         this.nodes = nodes;
         this.pods = pods;
         this.issuer = issuer;
-        client = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(FEED_CLIENT_COUNT + LOOKUP_CLIENT_COUNT));
+        client =
+                vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(MAX_FEED_CLIENT_COUNT + INITIAL_CLIENT_COUNT));
     }
 
     public void startClients() {
-        for (int index = 0; index < FEED_CLIENT_COUNT; index++) {
-            repeatSession(this::readFeed, endedFeedCount);
-        }
-        for (int index = 0; index < LOOKUP_CLIENT_COUNT; index++) {
-            repeatSession(this::lookUpDocument, endedLookupCount);
+        for (int index = 0; index < INITIAL_CLIENT_COUNT; index++) {
+            startFeedClient();
+            repeatSession(this::lookUpDocument, endedLookupCount::incrementAndGet);
         }
     }
 
@@ -79,12 +81,20 @@ public final class WarmUpClients implements AutoCloseable {
         client.close().await();
     }
 
-    private void repeatSession(IntFunction<Future<?>> session, AtomicInteger endedCount) {
+    private void startFeedClient() {
+        repeatSession(this::readFeed, () -> {
+            if (INITIAL_CLIENT_COUNT + endedFeedCount.incrementAndGet() <= MAX_FEED_CLIENT_COUNT) {
+                startFeedClient();
+            }
+        });
+    }
+
+    private void repeatSession(IntFunction<Future<?>> session, Runnable successListener) {
         if (!isClosed) {
             vertx.timer(ClusterTimes.RETRY_INTERVAL.toMillis())
                     .compose(unused -> session.apply(startedCount.getAndIncrement()))
-                    .onSuccess(unused -> endedCount.incrementAndGet())
-                    .onComplete(unused -> repeatSession(session, endedCount));
+                    .onSuccess(unused -> successListener.run())
+                    .onComplete(unused -> repeatSession(session, successListener));
         }
     }
 

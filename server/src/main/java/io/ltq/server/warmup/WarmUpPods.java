@@ -97,9 +97,11 @@ public final class WarmUpPods {
         } else {
             String entityTag = "\"" + pod + name + "\"";
             response.putHeader(HttpHeaders.CONTENT_TYPE, "text/turtle").putHeader(HttpHeaders.ETAG, entityTag);
-            if (pod % 5 != 0) {
+            // The pod limit would pace all queries if a shared pod were not cacheable.
+            if (pod <= FOLLOW_COUNT || pod % 5 != 0) {
                 response.putHeader(
-                        HttpHeaders.CACHE_CONTROL, isPrivate ? "private, no-cache" : "public, max-age=" + pod % 7);
+                        HttpHeaders.CACHE_CONTROL,
+                        isPrivate ? "private, no-cache" : "public, max-age=" + (3 + pod % 7));
             }
             if (entityTag.equals(request.getHeader(HttpHeaders.IF_NONE_MATCH))) {
                 response.setStatusCode(304).end();
@@ -119,7 +121,7 @@ public final class WarmUpPods {
             }
         } else if (name.equals("follows")) {
             for (int index = 1; index <= FOLLOW_COUNT; index++) {
-                long followed = index % RARE_POD_INTERVAL == 0 ? index : pod + index;
+                long followed = index % RARE_POD_INTERVAL == 0 ? index / RARE_POD_INTERVAL : pod + index;
                 turtle.append("<#it> ex:follows <" + getProfileUrl(followed) + "> .\n");
             }
         } else {
