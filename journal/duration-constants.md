@@ -19,6 +19,16 @@ Constants were merged only where they do the same job, mostly into `ClusterTimes
 | Waiting for the coordinators | 5, 6 and 10 s | 6 s |
 | Keeping data for a takeover | 5 and 10 s | 10 s |
 
+## The server
+Outside admission, its 28 became 16. Two went with the connection pools and the first warm-up. Six gave way to constants with the same job and value, or to the sum of two. Four moved:
+
+| Job | Before | Now |
+| --- | --- | --- |
+| Tolerating another clock, for a token's `nbf` and a proof's `iat` | 1 and 2 minutes | 2 minutes |
+| A download for sign-in | 4 and 5 s | 5 s |
+| The greatest age of a proof, for its record and for a gap | 250 and 300 s | 300 s |
+| The two steps of a shutdown | 7 s each | 8 and 6 s |
+
 ## What remains
 Most of the rest have a job of their own: the bounds that the pod limit assumes, limits of Linux and of HTTP, retentions, and the parameters of admission,
 pacing and [congestion control](http-congestion.md). Some are derived from others or convert a unit. Inlining those, or sharing values that are equal
