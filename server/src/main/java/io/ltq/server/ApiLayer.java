@@ -76,8 +76,8 @@ final class ApiLayer {
         keys = resources.addResource(
                 new KeyRegistry(config.keyDirectory(), config.retention(), membership, forwarder, time));
         readiness = new Readiness(membership, logWritable, keys::hasCaughtUp);
-        admission = resources.addResource(new AdmissionController(
-                engineLayer.createLoadSources(server.getEventLoops()), config.targetUtilization(), config.machine()));
+        admission = resources.addResource(
+                new AdmissionController(engineLayer.createLoadSources(), config.targetUtilization(), config.machine()));
         localQueries = new LocalQueries(
                 config.retention(),
                 (long) (ENDED_QUERY_HEAP_SHARE * Runtime.getRuntime().maxMemory()),

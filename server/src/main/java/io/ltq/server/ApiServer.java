@@ -17,7 +17,6 @@ import io.ltq.server.sparql.SparqlEndpoint;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -30,7 +29,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.internal.VertxInternal;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.CorsHandler;
@@ -87,10 +85,6 @@ final class ApiServer implements AutoCloseable {
 
     Vertx getVertx() {
         return vertx;
-    }
-
-    EventLoopGroup getEventLoops() {
-        return ((VertxInternal) vertx).nettyEventLoopGroup();
     }
 
     /** Blocks until the forward port is bound. */

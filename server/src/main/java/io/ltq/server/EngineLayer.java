@@ -11,7 +11,6 @@ import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -64,12 +63,11 @@ final class EngineLayer {
         api.complete(layer);
     }
 
-    LoadSources createLoadSources(EventLoopGroup apiLoops) {
+    LoadSources createLoadSources() {
         return new LoadSources(
                 EngineThreads.listLoops(threads.queryLoops()),
                 Map.of(
                         "network_loops", EngineThreads.listLoops(threads.networkLoops()),
-                        "api_loops", EngineThreads.listLoops(apiLoops),
                         "parsers", List.of(threads.parsers())),
                 fetcher::getPeerLoads,
                 podFetcher::getBacklogDelayNanos,
