@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Draws faults, which overlap freely within the assumptions of the pod limit. Each ends by itself. */
 final class FaultInjector {
@@ -62,13 +63,62 @@ final class FaultInjector {
         simulation.schedule(simulation.drawDuration(1500), () -> injectProcessFault(host));
     }
 
+    /** A node's route to the pods fails, is replaced by a slow one, and returns. The node may be killed while it has none. */
+    void injectRouteChange() {
+        Host host = cluster.drawElement(cluster.nodeHosts);
+        injectNetworkFault(host, () -> {
+            Duration loss =
+                    recordFault("drop and then reroute the packets to pods from", host, simulation.drawDuration(1500));
+            Duration delay = drawLongDelay();
+            cluster.network.dropPackets(selectPathsToPods(host), loss);
+            cluster.network.reroutePackets(selectPathsToPods(host), delay, delay);
+            cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), delay));
+            if (random.nextBoolean()) {
+                simulation.schedule(loss, () -> killNode(host));
+            }
+            return delay;
+        });
+    }
+
+    /** Pauses a node whose delay to the pods has grown in steps, so that TCP has adapted instead of giving up. */
+    void injectPauseOnSlowRoute() {
+        Host host = cluster.drawElement(cluster.nodeHosts);
+        injectNetworkFault(host, () -> {
+            Duration step = drawLongDelay().dividedBy(2);
+            Duration duration = recordFault(
+                    "delay in two steps of " + step.toMillis() + " ms the packets to pods from",
+                    host,
+                    Duration.ofMillis(MAX_FAULT_MILLIS));
+            Duration stepInterval = step.multipliedBy(2);
+            cluster.network.delayPackets(selectPathsToPods(host), step, duration);
+            simulation.schedule(stepInterval, () -> {
+                cluster.network.delayPackets(selectPathsToPods(host), step, duration.minus(stepInterval));
+                simulation.schedule(simulation.drawDuration(3000), () -> pauseNode(host, beginFault("pause", host)));
+            });
+            cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), duration));
+            return duration;
+        });
+    }
+
+    /** Pauses all nodes for longer than any timeout, just after a server has left requests unanswered. No node can take over. */
+    void injectClusterPause() {
+        // A second pause would leave no load after the first.
+        if (!descriptions.isEmpty()) {
+            return;
+        }
+        PodServer server = cluster.drawElement(cluster.servers);
+        Duration hang = recordFault("hang the requests to", server.host, simulation.drawDuration(2000));
+        server.hangRequests(hang);
+        recordOutage(server, EnumSet.allOf(Reason.class), hang);
+        Duration pause = simulation.drawDuration(MAX_FAULT_MILLIS).plusMillis(MAX_FAULT_MILLIS);
+        simulation.schedule(
+                hang, () -> cluster.nodeHosts.forEach(host -> pauseNode(host, recordFault("pause", host, pause))));
+    }
+
     private void injectProcessFault(Host host) {
         SimulatedNode node = cluster.getNode(host.getAddress());
         switch (random.nextInt(7)) {
-            case 0, 1 -> {
-                node.process.kill();
-                simulation.schedule(beginFault("kill", host), () -> cluster.restartNode(host));
-            }
+            case 0, 1 -> killNode(host);
             case 2 -> {
                 node.shutDown();
                 simulation.schedule(beginFault("shut down", host), () -> cluster.restartNode(host));
@@ -80,14 +130,27 @@ final class FaultInjector {
                         beginFault("slow down by a factor of " + factor, host),
                         () -> node.process.setSlowdownFactor(1));
             }
-            default -> node.process.pauseFor(beginFault("pause", host));
+            default -> pauseNode(host, beginFault("pause", host));
         }
     }
 
-    /** A host has one at a time, because a retransmission that is also delayed can exceed the arrival bound. */
+    private void killNode(Host host) {
+        cluster.getNode(host.getAddress()).process.kill();
+        simulation.schedule(beginFault("kill", host), () -> cluster.restartNode(host));
+    }
+
+    private void pauseNode(Host host, Duration duration) {
+        cluster.getNode(host.getAddress()).process.pauseFor(duration);
+    }
+
     private void injectNetworkFault(Host host) {
+        injectNetworkFault(host, () -> random.nextBoolean() ? delayPackets(host) : dropPackets(host));
+    }
+
+    /** A host has one at a time, because a retransmission that is also delayed can exceed the arrival bound. */
+    private void injectNetworkFault(Host host, Supplier<Duration> faultStarter) {
         if (simulation.getNanos() >= nextNetworkFaultNanos.getOrDefault(host, 0L)) {
-            Duration duration = random.nextBoolean() ? delayPackets(host) : dropPackets(host);
+            Duration duration = faultStarter.get();
             nextNetworkFaultNanos.put(
                     host, simulation.getNanos() + duration.toNanos() + SendAuthority.ARRIVAL_BOUND_NANOS);
         }
@@ -99,7 +162,7 @@ final class FaultInjector {
         Duration duration = beginFault(
                 "delay by " + delay.toMillis() + " ms the packets " + (toPodsOnly ? "to pods from" : "from"), host);
         cluster.network.delayPackets(
-                path -> path.source().equals(host) && (!toPodsOnly || isPodHost(path.target())), delay, duration);
+                toPodsOnly ? selectPathsToPods(host) : path -> path.source().equals(host), delay, duration);
         if (toPodsOnly) {
             cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), duration));
         }
@@ -162,13 +225,21 @@ final class FaultInjector {
                 simulation.getNanos() + duration.toNanos()));
     }
 
-    private boolean isPodHost(Host host) {
-        return cluster.servers.stream().anyMatch(server -> server.host.equals(host));
+    private Predicate<Network.Path> selectPathsToPods(Host source) {
+        return path -> path.source().equals(source)
+                && cluster.servers.stream().anyMatch(server -> server.host.equals(path.target()));
+    }
+
+    private Duration drawLongDelay() {
+        return Duration.ofMillis(MAX_DELAY_MILLIS).minus(simulation.drawDuration(500));
     }
 
     /** Records a fault and draws its duration. */
     private Duration beginFault(String description, Host host) {
-        Duration duration = simulation.drawDuration(MAX_FAULT_MILLIS);
+        return recordFault(description, host, simulation.drawDuration(MAX_FAULT_MILLIS));
+    }
+
+    private Duration recordFault(String description, Host host, Duration duration) {
         descriptions.add("at %d ms for %d ms: %s %s"
                 .formatted(
                         TimeUnit.NANOSECONDS.toMillis(simulation.getNanos()),

@@ -45,14 +45,22 @@ final class PodServer {
     /** Exceeds the time that the server needs to read its sockets after a pause. */
     private static final Duration BUFFER_READ_TIME = Duration.ofMillis(100);
 
-    /** {@code buffered} is whether the request may have waited in a socket buffer while the server was paused. */
-    record Call(ChannelHandlerContext context, @Nullable String user, boolean buffered) {
+    /**
+     * One request.
+     *
+     * @param buffered whether it may have waited in a socket buffer while the server was paused
+     * @param hanging whether its response is never sent
+     */
+    record Call(ChannelHandlerContext context, @Nullable String user, boolean buffered, boolean hanging) {
         String getSenderAddress() {
             return ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
         }
 
         void sendResponse(FullHttpResponse response, Duration delay) {
-            context.executor().schedule(() -> context.writeAndFlush(response), delay.toNanos(), TimeUnit.NANOSECONDS);
+            if (!hanging) {
+                context.executor()
+                        .schedule(() -> context.writeAndFlush(response), delay.toNanos(), TimeUnit.NANOSECONDS);
+            }
         }
     }
 
@@ -63,6 +71,7 @@ final class PodServer {
     private final boolean http2;
 
     private SimulatedProcess process;
+    private long hangingUntilNanos;
 
     PodServer(Simulation simulation, Host host, BiConsumer<HttpRequest, Call> handler, boolean http2) {
         this.simulation = simulation;
@@ -79,6 +88,11 @@ final class PodServer {
 
     SimulatedProcess getProcess() {
         return process;
+    }
+
+    /** Reads the requests of the next {@code duration}, and never answers them. */
+    void hangRequests(Duration duration) {
+        hangingUntilNanos = simulation.getNanos() + duration.toNanos();
     }
 
     void restartProcess() {
@@ -137,7 +151,12 @@ final class PodServer {
             Matcher authorization = AUTHORIZATION.matcher(request.headers().get("authorization", ""));
             boolean buffered = simulation.getNanos() - process.getPausedUntilNanos() < BUFFER_READ_TIME.toNanos();
             handler.accept(
-                    request, new Call(context, authorization.matches() ? authorization.group(1) : null, buffered));
+                    request,
+                    new Call(
+                            context,
+                            authorization.matches() ? authorization.group(1) : null,
+                            buffered,
+                            simulation.getNanos() < hangingUntilNanos));
         }
 
         @Override

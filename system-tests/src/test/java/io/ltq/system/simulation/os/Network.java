@@ -13,13 +13,13 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Carries packets between hosts, in order on each path. Faults delay or drop them. */
+/** Carries packets between hosts, in order on each path. Faults delay, reorder or drop them. */
 public final class Network {
     /** One direction between two hosts. */
     public record Path(Host source, Host target) {}
 
     /** {@code delay} is null if the fault drops packets. */
-    private record Fault(Predicate<Path> paths, @Nullable Duration delay) {}
+    private record Fault(Predicate<Path> paths, @Nullable Duration delay, boolean reorders) {}
 
     final Simulation simulation;
 
@@ -40,26 +40,36 @@ public final class Network {
     }
 
     public void delayPackets(Predicate<Path> paths, Duration delay, Duration duration) {
-        addFault(new Fault(paths, delay), duration);
+        addFault(new Fault(paths, delay, false), duration);
+    }
+
+    /** Delays packets on a second route, so that those sent after {@code duration} overtake them. */
+    public void reroutePackets(Predicate<Path> paths, Duration delay, Duration duration) {
+        addFault(new Fault(paths, delay, true), duration);
     }
 
     public void dropPackets(Predicate<Path> paths, Duration duration) {
-        addFault(new Fault(paths, null), duration);
+        addFault(new Fault(paths, null, false), duration);
     }
 
     /** Runs {@code arrival} when the packet reaches {@code target}. Returns false if it is dropped. */
     public boolean sendPacket(Host source, Host target, Runnable arrival) {
         Path path = new Path(source, target);
         Duration delay = source.latency.plus(target.latency).plus(simulation.drawDuration(1));
+        boolean reordered = false;
         for (Fault fault : faults) {
             if (fault.paths().test(path)) {
                 if (fault.delay() == null) {
                     return false;
                 }
                 delay = delay.plus(fault.delay());
+                reordered |= fault.reorders();
             }
         }
-        long arrivalNanos = lastArrivalNanos.merge(path, simulation.getNanos() + delay.toNanos(), Math::max);
+        long arrivalNanos = simulation.getNanos() + delay.toNanos();
+        if (!reordered) {
+            arrivalNanos = lastArrivalNanos.merge(path, arrivalNanos, Math::max);
+        }
         simulation.schedule(Duration.ofNanos(arrivalNanos - simulation.getNanos()), arrival);
         return true;
     }
