@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.Registration;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -87,6 +89,49 @@ class LateRenewalTest {
         }
 
         assertThat(getLayoutVersion(cluster)).isEqualTo(layoutVersion);
+    }
+
+    /** The first renewal is rejected, so the node is silent for two delays and up to one renewal interval. */
+    @RepeatedTest(20)
+    void shortDelaysUnderOutdatedViewRemoveNoMember(RepetitionInfo repetition) {
+        SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 3, MembershipConfig.DEFAULT);
+        int layoutVersion = getLayoutVersion(cluster);
+
+        for (int round = 0; round < 10; round++) {
+            delayPacketsAtViewChange(cluster, ofMillis(600), round);
+        }
+
+        assertThat(getLayoutVersion(cluster)).isEqualTo(layoutVersion);
+    }
+
+    @RepeatedTest(20)
+    void longerDelayUnderOutdatedViewRemovesAtMostThatMemberUntilItEnds(RepetitionInfo repetition) {
+        SimulatedCluster cluster = new SimulatedCluster(repetition.getCurrentRepetition(), 3, MembershipConfig.DEFAULT);
+        List<Registration> others = cluster.getCoordinator().getView().listRegistrations().stream()
+                .filter(registration -> registration.member().peerPort() != 0)
+                .toList();
+
+        delayPacketsAtViewChange(cluster, ofMillis(800), 0);
+
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> cluster.listMemberIndexes().contains(0)))
+                .isLessThan(ofSeconds(3));
+        cluster.runUntilSettled();
+        assertThat(cluster.getCoordinator().getView().listRegistrations()).containsAll(others);
+    }
+
+    /** Node 0 learns of the new view only after {@code delay}. */
+    private static void delayPacketsAtViewChange(SimulatedCluster cluster, Duration delay, int round) {
+        ClusterView view = cluster.getCoordinator().getView();
+        cluster.getNode(0).delayPackets(delay, ofSeconds(2));
+        cluster.getNode(1)
+                .getProtocol()
+                .updatePolicy(
+                        view.policy().version(),
+                        SimulatedCluster.POLICY.withIssuers(List.of("http://127.0.0.1:1/" + round)));
+        cluster.getSimulation().runFor(ofSeconds(4));
+        assertThat(cluster.getCoordinator().getView().policy().version())
+                .isGreaterThan(view.policy().version());
     }
 
     /** Delays the first {@code nodeCount} nodes in steps, so that none of them is ever silent. */
