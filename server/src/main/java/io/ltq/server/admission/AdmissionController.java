@@ -223,6 +223,7 @@ public final class AdmissionController implements AutoCloseable {
             long nowNanos = machine.time().getNanos();
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
+            overloadClock.expectSample(nowNanos, nowNanos + 2 * TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS));
             sampleQueries();
             sampleLoad(intervalSeconds);
         } catch (RuntimeException exception) {

@@ -25,6 +25,7 @@ final class RegulatedSession extends ForwardingFetchSession {
     private final OverloadClock overloadClock;
     private final LongSupplier nanoClock;
     private final long initialLostNanos;
+    private final long initialPausedNanos;
     private final long sequenceNumber;
     private int requestCount;
     private int urlCount;
@@ -49,6 +50,7 @@ final class RegulatedSession extends ForwardingFetchSession {
         this.overloadClock = overloadClock;
         this.nanoClock = nanoClock;
         initialLostNanos = overloadClock.getLostNanos();
+        initialPausedNanos = overloadClock.getPausedNanos(nanoClock.getAsLong());
         sequenceNumber = throttle.allocateSequenceNumber();
     }
 
@@ -85,6 +87,10 @@ final class RegulatedSession extends ForwardingFetchSession {
         super.recordDelays(account);
         account.recordTotal(this, QueryDelay.Cause.THROTTLE, throttledNanos);
         account.recordTotal(this, QueryDelay.Cause.OVERLOAD, overloadClock.getLostNanos() - initialLostNanos);
+        account.recordTotal(
+                this,
+                QueryDelay.Cause.CLUSTER,
+                overloadClock.getPausedNanos(nanoClock.getAsLong()) - initialPausedNanos);
     }
 
     @Override

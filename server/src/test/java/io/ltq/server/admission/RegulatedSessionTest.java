@@ -33,6 +33,18 @@ class RegulatedSessionTest {
     }
 
     @Test
+    void extendsTheDeadlineByAPauseOfTheProcessBeforeTheNextSample() {
+        overloadClock.expectSample(0, Duration.ofSeconds(1).toNanos());
+        FetchSession session = openSession();
+
+        nowNanos = Duration.ofSeconds(21).toNanos();
+
+        assertThat(getDelay(session, QueryDelay.Cause.CLUSTER)).hasSeconds(20);
+        overloadClock.expectSample(nowNanos, 2 * nowNanos);
+        assertThat(getDelay(session, QueryDelay.Cause.CLUSTER)).hasSeconds(20);
+    }
+
+    @Test
     void sharesTheRateAmongLargeQueriesAndNeverDelaysAnOrdinaryOne() {
         FetchSession[] hubSessions = {openSession(), openSession()};
         FetchSession homepageSession = openSession();
