@@ -8,9 +8,12 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Dltq.firstSeed=N -Dltq.seedCount=1} repeats a failed seed. */
 @EnabledIf(
@@ -31,6 +34,21 @@ class ClusterSimulationTest {
                 Long.getLong("ltq.firstSeed", 0),
                 Long.getLong("ltq.seedCount", 4),
                 FaultInjector::injectOwnerChangeAtPausedServer);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCompoundFaults")
+    @Tag("slow")
+    void keepsPromisesThroughCompoundFault(Consumer<FaultInjector> faultAction) {
+        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 30), faultAction);
+    }
+
+    /** Each exposes defects that independent faults do not; see journal/cluster-simulation.md. */
+    static List<Named<Consumer<FaultInjector>>> listCompoundFaults() {
+        return List.of(
+                Named.of("route change", FaultInjector::injectRouteChange),
+                Named.of("pause on a slow route", FaultInjector::injectPauseOnSlowRoute),
+                Named.of("cluster pause", FaultInjector::injectClusterPause));
     }
 
     @Test

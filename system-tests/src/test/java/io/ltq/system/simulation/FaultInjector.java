@@ -67,14 +67,16 @@ final class FaultInjector {
     void injectRouteChange() {
         Host host = cluster.drawElement(cluster.nodeHosts);
         injectNetworkFault(host, () -> {
-            Duration loss =
-                    recordFault("drop and then reroute the packets to pods from", host, simulation.drawDuration(1500));
+            Duration loss = recordFault(
+                    "drop and then reroute the packets to pods from",
+                    host,
+                    simulation.drawDuration(1000).plusSeconds(1));
             Duration delay = drawLongDelay();
             cluster.network.dropPackets(selectPathsToPods(host), loss);
             cluster.network.reroutePackets(selectPathsToPods(host), delay, delay);
             cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), delay));
             if (random.nextBoolean()) {
-                simulation.schedule(loss, () -> killNode(host));
+                simulation.schedule(simulation.drawDuration(1000), () -> killNode(host));
             }
             return delay;
         });
