@@ -25,14 +25,19 @@ Each was put back alone, and seeds ran from 0 until the pod limit broke.
 | No `TCP_USER_TIMEOUT` | 4 |
 | A reset request frees its permit although the server has not read | 7 |
 | No limit of 7 unanswered requests | 10 |
-| Requests wait behind the congestion window | **Not in 157** |
-| An unacknowledged request keeps its permit for 0.5 s | **Not in 161** |
-| No `SO_LINGER` of 0 | **Not in 161** |
-| Stalls count on the running clock | **Not in 159** |
-| `pod_unavailable` does not expire in real time | **Not in 160** |
 
-The last five broke no other promise either. The window probably needs more requests per connection than this workload has. Later rules
-probably cover the other four: read evidence, the user timeout, and a round trip before each timeout. Neither guess was tested.
+The other five broke no promise in about 160 seeds each. The guess that the congestion window needs more load was wrong: each needs
+faults in a particular order, which independent draws almost never give. With those compound faults, over seeds 0 to 29:
+
+| Defect | Compound fault | Violation | Seeds |
+| --- | --- | --- | --- |
+| An unacknowledged request keeps its permit for 0.5 s | A route drops packets, and then delays them so that later ones overtake | Pod limit | 21, from seed 0 |
+| No `SO_LINGER` of 0 | The same, with a kill during the loss | Pod limit | 0 and 9 |
+| Requests wait behind the congestion window | A delay grows in two steps, so that TCP adapts, and the node is paused | Pod limit | 14; the run was cut short |
+| Stalls count on the running clock | A server leaves requests unanswered, and then all nodes pause for 10-20 s | `timeout` of working pods | 11 and 12 |
+| `pod_unavailable` does not expire in real time | The same | A recovered pod is skipped | 15 and 22 |
+
+Without a defect, all 90 pass. A kill at the end of the loss did not expose `SO_LINGER`; it now comes up to 2 s before.
 
 ## Defects found
 **Working pods timed out after a node's partition,** in 6 of the first 200 seeds. The two that were examined used HTTP/1.1. A server
@@ -49,3 +54,22 @@ a probe was replaced after 3 s although 3.2 s of silence are tolerated, so that 
 
 A delay of 2.2 s only between one owner and the pods made a query reach its deadline. The node cannot tell that from slow pods, and the
 label is right, so the checker allows `deadline` there.
+
+### Seeds 200 to 999
+Three failed at 72c6b3f, and seed 437 at 40b3a2b. All listed working pods as failed. Any change of timing makes such a seed pass, so
+each has a case in `RouteFaultTest`, which failed before its fix.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 347 | A handshake of 2.8 s then waited 0.5 s in a slow loop's queue, which timers overtake. Netty polls between timers, so this is probably rarer on real nodes | Every silence ends at the last tick whose events have been handled |
+| 437 | `TCP_USER_TIMEOUT` ended a connection during the HTTP/2 preface, which counted as a refusal | It bounds requests, so it is set when the connection is ready |
+| 728 | After a partition, new HTTP/2 responses waited behind one that the server retransmitted seconds later | A request is repeated if its connection has received nothing since the outage |
+| 966 | A waiter used all retries in one delay, by joining three requests that were already in transit | Only a request that was written after the waiter joined uses a retry |
+
+**A paused executor skipped documents,** in 14 of the first 16 seeds with a pause of all nodes. A single paused node had hidden that, since its
+clients resume elsewhere. The deadline's timer ran before anything had reported the pause. The time by which admission's sampler is overdue now
+extends the deadline, whichever thread runs first.
+
+## Delays under an outdated view
+A rejected renewal doubles a node's silence. `LateRenewalTest` now changes the view just as each delay begins: 600 ms removes nobody, and 800 ms at most the
+delayed node, which returns. An additional heartbeat beside each slow renewal would avoid that removal, but double the writes while the coordinators are slow.

@@ -7,7 +7,7 @@ evidence for HTTP/1.1 lay in the connection, the pool and the opener, and the ti
 ## Change
 `Evidence` holds three times: the start of the latest completed round trip, the latest receipt, and since when a reaction is due. Each
 connection has one, as have its origin and the read probe. `SentRequest` judges a request by its connection's record alone.
-Constants with one meaning became the six of `NetworkTimes`, which leaves 28; the only value that moved is the harmless stall, from 750 to 800 ms.
+Constants with one meaning became the six of `NetworkTimes` (now `FetchTimes`), which leaves 28; the only value that moved is the harmless stall, from 750 to 800 ms.
 The fault tests are unchanged.
 
 It is a smaller step than was intended. `AcceptQueueMonitor`, `ConnectPacer`, `CongestionDetector` and `BacklogMonitor` remain, because each answers a
