@@ -66,6 +66,16 @@ each has a case in `RouteFaultTest`, which failed before its fix.
 | 728 | After a partition, new HTTP/2 responses waited behind one that the server retransmitted seconds later | A request is repeated if its connection has received nothing since the outage |
 | 966 | A waiter used all retries in one delay, by joining three requests that were already in transit | Only a request that was written after the waiter joined uses a retry |
 
+With those fixes and other timing, two of the first 500 seeds failed:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 131 | A read probe's SYN waited 0.4 s in a slow loop's queue, which counted as the server's silence | A step starts once its SYN is sent |
+| 498 | **11 requests in a second.** An idle connection had kept a retransmission timeout of about 7 s from an earlier delay. `TCP_USER_TIMEOUT` counts from the first retransmission, so the kernel of a paused owner sent a lost request that late | A surplus connection with such a timeout is closed instead of used |
+
+The second fix leaves a gap: on a route whose round trips are slow *now*, a loss together with a pause of the owner still exceeds the 3 s that the
+pod limit assumes. Refusing such connections would make the route unusable.
+
 **A paused executor skipped documents,** in 14 of the first 16 seeds with a pause of all nodes. A single paused node had hidden that, since its
 clients resume elsewhere. The deadline's timer ran before anything had reported the pause. The time by which admission's sampler is overdue now
 extends the deadline, whichever thread runs first.

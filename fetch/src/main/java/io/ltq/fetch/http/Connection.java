@@ -1,5 +1,7 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.SURPLUS_IDLE_NANOS;
+
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.SendAuthority;
 import io.netty.buffer.ByteBuf;
@@ -88,6 +90,16 @@ abstract class Connection {
             return null;
         }
         return channel.isActive() ? tcp.readState() : TcpState.CLOSED;
+    }
+
+    /**
+     * Returns whether this connection is surplus, and has kept from slow round trips a retransmission timeout above the bound.
+     * TCP_USER_TIMEOUT counts only from the first retransmission, which the kernel sends even while this process is paused.
+     */
+    final boolean hasStaleRetransmissionTimeout() {
+        boolean surplus = idleNode.isLinked() && client.clock.getNanos() - idleSinceNanos >= SURPLUS_IDLE_NANOS;
+        TcpState state = surplus ? readTcpState() : null;
+        return state != null && state.retransmissionTimeoutNanos() > SendAuthority.RETRANSMISSION_BOUND_NANOS;
     }
 
     final boolean isClosed() {

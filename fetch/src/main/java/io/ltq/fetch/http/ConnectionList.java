@@ -19,6 +19,10 @@ final class ConnectionList {
         Node(@Nullable Connection connection) {
             this.connection = connection;
         }
+
+        boolean isLinked() {
+            return linked;
+        }
     }
 
     private final Node sentinel = new Node(null);

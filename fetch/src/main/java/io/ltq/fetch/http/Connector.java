@@ -78,8 +78,9 @@ public final class Connector implements AutoCloseable {
             if (permitted.isEmpty()) {
                 attempt.result.completeExceptionally(new BlockedAddressException(rules));
             } else {
-                stepListener.run();
                 attempt.connectToFirst(permitted);
+                // Netty sends the SYN in a task, which can wait long on a busy loop.
+                eventLoop.execute(stepListener);
             }
         });
         return attempt.result;

@@ -113,7 +113,12 @@ final class OriginPool {
         while (queue.getAnyConnectionCount() > 0 && !available.isEmpty()) {
             int waitingCount = queue.size();
             int availableCount = available.size();
-            queue.sendRequests(available.getLast());
+            Connection connection = available.getLast();
+            if (connection.hasStaleRetransmissionTimeout()) {
+                connection.closeConnection(Failure.CLOSED_BY_CLIENT);
+            } else {
+                queue.sendRequests(connection);
+            }
             if (available.size() == availableCount && queue.size() == waitingCount) {
                 break;
             }

@@ -60,13 +60,19 @@ final class ReadProbe extends Evidence {
     }
 
     private void startProbe(long startNanos) {
-        stepStartNanos = startNanos;
-        // A busy event loop may start the first probe late, which is no silence of the server.
-        if (!isReactionDue()) {
-            expectReaction(startNanos);
-        }
-        CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, () -> {});
+        boolean isReplacement = stepStartNanos >= 0;
         CompletableFuture<Boolean> current = new CompletableFuture<>();
+        // A busy event loop may start a step late, which is no silence of the server.
+        Runnable stepListener = () -> {
+            if (!current.isDone()) {
+                stepStartNanos = client.clock.updateTime();
+                if (!isReplacement) {
+                    expectReaction(stepStartNanos);
+                }
+            }
+        };
+        stepListener.run();
+        CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, stepListener);
         outcome = current;
         current.thenAccept(succeeded -> {
             opening.cancel(false);

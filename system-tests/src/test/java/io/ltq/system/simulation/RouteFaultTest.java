@@ -39,6 +39,7 @@ class RouteFaultTest {
     private final SimulatedProcess process = new SimulatedProcess(nodeHost);
     private final EventLoopGroup eventLoop = process.createThreads(1);
     private final List<CompletableFuture<FetchResult>> results = new ArrayList<>();
+    private final List<String> arrivedPaths = new ArrayList<>();
     private boolean cutOff;
 
     @Test
@@ -55,13 +56,34 @@ class RouteFaultTest {
         delayPackets(ofMillis(2800));
         requestDocument(startFetcher(true), "document");
         simulation.runFor(ofMillis(2800));
-        process.setSlowdownFactor(100);
-        for (int index = 0; index < 300; index++) {
-            eventLoop.execute(() -> {});
-        }
-        eventLoop.execute(() -> process.setSlowdownFactor(1));
+        fillTaskQueue();
 
         assertAllAnswered();
+    }
+
+    @Test
+    void connectsAlthoughTheEventLoopSendsTheSynLate() {
+        delayPackets(ofMillis(2800));
+        requestDocument(startFetcher(true), "document");
+        fillTaskQueue();
+
+        assertAllAnswered();
+    }
+
+    @Test
+    void sendsNoRequestOnIdleConnectionThatWouldRetransmitBeyondTheArrivalBound() {
+        PodFetcher fetcher = startFetcher(false);
+        delayPackets(ofMillis(2100));
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofSeconds(10));
+        network.dropPackets(path -> true, ofSeconds(1));
+        requestDocument(fetcher, "second");
+        simulation.runFor(ofMillis(100));
+
+        process.pauseFor(ofSeconds(20));
+        simulation.runFor(ofSeconds(15));
+
+        assertThat(arrivedPaths).containsExactly("/pod/first");
     }
 
     @Test
@@ -94,6 +116,14 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    private void fillTaskQueue() {
+        process.setSlowdownFactor(100);
+        for (int index = 0; index < 300; index++) {
+            eventLoop.execute(() -> {});
+        }
+        eventLoop.execute(() -> process.setSlowdownFactor(1));
+    }
+
     private void delayPackets(Duration delay) {
         network.delayPackets(path -> path.source().equals(nodeHost), delay, ofSeconds(3));
     }
@@ -102,8 +132,11 @@ class RouteFaultTest {
         new PodServer(
                 simulation,
                 serverHost,
-                (request, call) -> call.sendResponse(
-                        PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]), ofMillis(100)),
+                (request, call) -> {
+                    arrivedPaths.add(request.uri());
+                    call.sendResponse(
+                            PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]), ofMillis(100));
+                },
                 http2);
         FetchPolicy policy = new FetchPolicy(
                 List.of(origin + "/*/"), List.of(origin), List.of(), http2 ? List.of(origin) : List.of(), true);
