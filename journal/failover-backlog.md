@@ -86,5 +86,5 @@ The longer join shifted the timing of seeded tests, and two then failed.
   waits until the node has the view, and runs all 20.
 
 Of the simulation's seeds 0 to 399, **seed 347 fails**, though not by the pod limit. A node that is slowed 350 times, with 2.8 s of delay toward the pods, lists working ones
-as `timeout` for lack of a connection. The two faults probably add up to more than the 3.2 s that connecting may take. That was not traced or fixed.
+as `timeout` for lack of a connection. The two faults probably add up to more than the 3.2 s that connecting may take. It has since been [fixed](cluster-simulation.md#seeds-200-to-999).
 At 40b3a2b, seed 437 was the one failure among seeds 200 to 699: it listed working pods as `unreachable`.
