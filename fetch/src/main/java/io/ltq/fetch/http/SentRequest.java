@@ -32,10 +32,10 @@ abstract class SentRequest implements Exchange.Handle {
     /** Whether {@link UnreadRequests} will bound the arrival. */
     private boolean awaitingEvidence;
 
-    SentRequest(Exchange exchange, Connection connection) {
+    SentRequest(Exchange exchange, Connection connection, long sentNanos) {
         this.exchange = exchange;
         this.connection = connection;
-        sentNanos = connection.client.clock.getNanos();
+        this.sentNanos = sentNanos;
         lastProgressNanos = sentNanos;
     }
 

@@ -38,7 +38,11 @@ final class Transfer extends SentRequest {
     private long receivedBytes;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
-        super(exchange, connection);
+        this(exchange, connection, streamId, connection.client.clock.getNanos());
+    }
+
+    Transfer(Exchange exchange, Connection connection, int streamId, long sentNanos) {
+        super(exchange, connection, sentNanos);
         this.streamId = streamId;
     }
 

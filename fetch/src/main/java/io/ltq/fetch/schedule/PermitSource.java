@@ -46,12 +46,12 @@ final class PermitSource {
         return grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
     }
 
-    void recordResponse(PodRequest request) {
+    void recordResponse(PodLocation location, long sentAtNanos) {
         long nowNanos = clock.getMonotonicNanos();
         if (authority.hasFormerOwners(nowNanos)) {
             readsByOrigin
-                    .computeIfAbsent(request.location.rules().origin(), origin -> new ServerReads(nowNanos))
-                    .recordResponse(request.sentAtNanos, nowNanos);
+                    .computeIfAbsent(location.rules().origin(), origin -> new ServerReads(nowNanos))
+                    .recordResponse(sentAtNanos, nowNanos);
         }
     }
 
