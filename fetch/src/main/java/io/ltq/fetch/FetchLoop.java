@@ -9,14 +9,9 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.Exchange;
-import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.PodHttpClient;
-import io.ltq.fetch.http.SlotExchanges;
-import io.ltq.fetch.pod.DocumentUrl;
-import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.PodScheduler;
-import io.ltq.fetch.schedule.RequestBatch;
 import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;
@@ -25,7 +20,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a scheduler and an HTTP client on one event loop, and decides when to write. See journal/owner-cost.md.
@@ -105,7 +99,6 @@ final class FetchLoop implements SchedulerHost {
                 clock,
                 counters,
                 shared.config().hedgeDelay());
-        client.setSlotExchanges(scheduler.getSlotExchanges());
     }
 
     /** Thread-safe. */
@@ -126,17 +119,6 @@ final class FetchLoop implements SchedulerHost {
         }
         counters.addRequestedDocuments(newCount);
         (waiters.get(0).isBackground() ? backgroundInbox : foregroundInbox).addWaiters(waiters);
-        announceWaiters(isUrgent);
-    }
-
-    /** As {@link #submitWaiters}. */
-    void submitBatch(RequestBatch batch, boolean isBackground) {
-        counters.addRequestedDocuments(batch.size());
-        (isBackground ? backgroundInbox : foregroundInbox).addBatch(batch);
-        announceWaiters(batch.isUrgent());
-    }
-
-    private void announceWaiters(boolean isUrgent) {
         if (!batching) {
             scheduleWork();
         } else if (isUrgent && !eventLoop.isShuttingDown()) {
@@ -182,11 +164,6 @@ final class FetchLoop implements SchedulerHost {
     @Override
     public void sendExchange(Exchange exchange) {
         client.submitExchange(exchange);
-    }
-
-    @Override
-    public SlotExchanges.@Nullable Carrier findCarrier(OriginRules rules, DocumentUrl url, List<HeaderField> fields) {
-        return client.findCarrier(rules, url, fields);
     }
 
     @Override

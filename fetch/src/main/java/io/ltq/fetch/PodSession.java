@@ -9,9 +9,8 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.pod.DocumentUrl;
-import io.ltq.fetch.pod.PodLocation;
-import io.ltq.fetch.schedule.RequestBatch;
 import io.ltq.fetch.schedule.Requester;
+import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +23,7 @@ final class PodSession implements FetchSession {
     private final LoopRouter router;
     private final CredentialRegistry credentials;
     private final TimeSource timeSource;
-    private final List<@Nullable RequestBatch> batches;
+    private final List<@Nullable List<Waiter>> batches;
 
     PodSession(
             Requester requester,
@@ -49,26 +48,23 @@ final class PodSession implements FetchSession {
             return;
         }
         LoopRouter.Routing routing = router.getRouting();
-        PodLocation location = routing.locator().locatePod(url);
-        int batchIndex = 2 * routing.routes().getLoopIndex(location) + (priority.isBackground() ? 1 : 0);
-        RequestBatch batch = batches.get(batchIndex);
-        if (batch != null && !batch.getLocator().equals(routing.locator())) {
-            flushRequests();
-            batch = null;
-        }
+        Waiter waiter = new Waiter(requester, requestId, url, routing.locator(), priority);
+        waiter.setRequestedIri(iri);
+        int batchIndex = 2 * routing.routes().getLoopIndex(waiter.getLocation()) + (priority.isBackground() ? 1 : 0);
+        List<Waiter> batch = batches.get(batchIndex);
         if (batch == null) {
-            batch = new RequestBatch(requester, routing.locator());
+            batch = new ArrayList<>();
             batches.set(batchIndex, batch);
         }
-        batch.addRequest(requestId, iri, url, location, priority);
+        batch.add(waiter);
     }
 
     @Override
     public void flushRequests() {
         for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
-            RequestBatch batch = batches.set(batchIndex, null);
+            List<Waiter> batch = batches.set(batchIndex, null);
             if (batch != null) {
-                router.getLoops().get(batchIndex / 2).submitBatch(batch, batchIndex % 2 == 1);
+                router.getLoops().get(batchIndex / 2).submitWaiters(batch);
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.ltq.fetch;
 
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.schedule.RequestBatch;
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes submitted waiters of one priority class to an event loop in batches, for a bounded time per call. Other threads can
@@ -20,14 +18,7 @@ final class WaiterInbox {
     /** Large enough to overlap cache misses, and small enough to stay in the first-level cache. */
     private static final int BATCH_SIZE = 64;
 
-    private record Submission(
-            List<Waiter> waiters, @Nullable RequestBatch requests, long submittedAtNanos) {
-        int size() {
-            return requests == null ? waiters.size() : requests.size();
-        }
-    }
-
-    private final @Nullable Waiter[] loadedWaiters = new Waiter[BATCH_SIZE];
+    private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
 
     private final RunningClock clock;
     private final TimeSource time;
@@ -50,13 +41,7 @@ final class WaiterInbox {
     /** Takes a non-empty list. Thread-safe. */
     void addWaiters(List<Waiter> waiters) {
         backlogCount.addAndGet(waiters.size());
-        submissions.add(new Submission(waiters, null, time.getNanos()));
-    }
-
-    /** Thread-safe. */
-    void addBatch(RequestBatch requests) {
-        backlogCount.addAndGet(requests.size());
-        submissions.add(new Submission(List.of(), requests, time.getNanos()));
+        submissions.add(new Submission(waiters, time.getNanos()));
     }
 
     /** Thread-safe. */
@@ -81,12 +66,6 @@ final class WaiterInbox {
             try {
                 batchConsumer.accept(batch);
             } finally {
-                for (int index = 0; index < batch.size(); index++) {
-                    Waiter loaded = loadedWaiters[index];
-                    if (loaded != null && !loaded.isReusable()) {
-                        loadedWaiters[index] = null;
-                    }
-                }
                 batch.clear();
             }
             clock.updateTime();
@@ -97,17 +76,11 @@ final class WaiterInbox {
 
     private void fillBatch() {
         for (Submission first = submissions.peek(); first != null; first = submissions.peek()) {
-            for (; acceptedCount < first.size(); acceptedCount++) {
+            for (; acceptedCount < first.waiters().size(); acceptedCount++) {
                 if (batch.size() == BATCH_SIZE) {
                     return;
                 }
-                if (first.requests() == null) {
-                    batch.add(first.waiters().get(acceptedCount));
-                } else {
-                    Waiter waiter = first.requests().loadWaiter(acceptedCount, loadedWaiters[batch.size()]);
-                    loadedWaiters[batch.size()] = waiter;
-                    batch.add(waiter);
-                }
+                batch.add(first.waiters().get(acceptedCount));
             }
             submissions.remove();
             acceptedCount = 0;

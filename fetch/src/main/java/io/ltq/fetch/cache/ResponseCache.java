@@ -54,11 +54,6 @@ public final class ResponseCache {
         }
     }
 
-    /** Returns false only if {@link #findResponse} returns null. */
-    public boolean mayContain(DocumentUrl url, CredentialScope scope) {
-        return (scope.isAnonymous() || credentialedCount > 0) && entries.containsKey(computeKey(url, scope));
-    }
-
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
         StoredResponse entry =

@@ -116,12 +116,12 @@ abstract class Connection {
     }
 
     /** Writes the encoded requests of {@code exchanges}, a list that is not modified until the write has ended. */
-    final ChannelFuture writeRequests(ByteBuf requests, List<Exchange> exchanges) {
+    final void writeRequests(ByteBuf requests, List<Exchange> exchanges) {
         client.counters.addCount(FetchCounter.REQUEST_BYTES, requests.readableBytes());
         ChannelFuture write = channel.writeAndFlush(requests);
         if (write.isDone()) {
             endWrite(write, exchanges);
-            return write;
+            return;
         }
         writeBlocked = true;
         client.setWriteBlocked(this, true);
@@ -131,7 +131,6 @@ abstract class Connection {
             endWrite(write, exchanges);
             pool.requestDispatch();
         });
-        return write;
     }
 
     /** Ends a connection that the server has closed, as {@code detail} describes. */

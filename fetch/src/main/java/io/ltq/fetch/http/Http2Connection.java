@@ -8,13 +8,11 @@ import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +22,7 @@ import java.util.List;
  * The streams of an HTTP/2 connection. A GET has no body, so a stream needs no state besides its {@link Transfer}:
  * no outbound flow control, priority tree or promise. See journal/http-client.md.
  */
-final class Http2Connection extends Connection implements Http2Parser.Listener, SlotExchanges.Carrier {
+final class Http2Connection extends Connection implements Http2Parser.Listener {
     private static final int MAX_WRITE_BYTES = 48 * 1024;
 
     /** With this many streams, a response to a later request confirms an arrival about as soon as a PING would. */
@@ -34,10 +32,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
 
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
 
-    final StreamTable streams = new StreamTable();
-    private final IntArrayList unsentSlots = new IntArrayList();
-    private final IntArrayList deferredSlots = new IntArrayList();
-    private final IntArrayList streamsWithHead = new IntArrayList();
+    private final StreamTable streams = new StreamTable();
     private final Http2Evidence evidence = new Http2Evidence(this, this::writePing);
     private final Http2Failures failures;
     private final Http2Parser parser;
@@ -84,144 +79,28 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
     void sendRequests(ArrayDeque<Exchange> queue) {
         boolean corked = false;
         long sendableBytes = getSendableBytes();
-        while (!(queue.isEmpty() && unsentSlots.isEmpty()) && hasCapacity() && !isWriteBlocked() && sendableBytes > 0) {
-            boolean hasSlots = !unsentSlots.isEmpty();
+        while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked() && sendableBytes > 0) {
             ByteBuf requests = encodeRequests(queue, Math.min(sendableBytes, MAX_WRITE_BYTES));
             sendableBytes -= requests.readableBytes();
-            if (!requests.isReadable()) {
+            if (written.isEmpty()) {
                 requests.release();
                 break;
             }
-            if (queue.isEmpty()
-                    && unsentSlots.isEmpty()
-                    && needsPromptPing()
-                    && evidence.tryBeginPing(client.clock.getNanos())) {
+            if (queue.isEmpty() && needsPromptPing() && evidence.tryBeginPing(client.clock.getNanos())) {
                 Http2Frames.writePing(requests);
             }
             if (!corked) {
                 client.counters.addCount(FetchCounter.SOCKET_FLUSHES, 1);
-                corked = !(queue.isEmpty() && unsentSlots.isEmpty()) && setCorked(true);
+                corked = !queue.isEmpty() && setCorked(true);
             }
-            ChannelFuture write = writeRequests(requests, written);
-            if (hasSlots && write.isDone()) {
-                client.getSlotExchanges().endWrites();
-            } else if (hasSlots) {
-                Runnable endWrites = client.getSlotExchanges().deferEndWrites();
-                write.addListener(done -> endWrites.run());
-            }
+            writeRequests(requests, written);
         }
-        unsentSlots.forEach(slot -> client.getSlotExchanges().inflateUnsent(slot));
-        unsentSlots.clear();
         if (corked) {
             setCorked(false);
         }
         windowLimited = sendableBytes <= 0;
         client.monitorConnection(this);
         reportState();
-    }
-
-    @Override
-    public void addSlot(int slot) {
-        if (unsentSlots.isEmpty()) {
-            client.scheduleSlots(this);
-        }
-        unsentSlots.add(slot);
-    }
-
-    /** Returns whether any slots had not left with the pool's exchanges. */
-    boolean sendSlots() {
-        boolean hasSlots = !unsentSlots.isEmpty();
-        if (hasSlots) {
-            sendRequests(new ArrayDeque<>(0));
-        }
-        return hasSlots;
-    }
-
-    @Override
-    public void inflateStream(int streamId) {
-        if (streams.findExchangeSlot(streamId) != StreamTable.NO_SLOT) {
-            ResponseHead head = streams.getHead(streamId);
-            inflateSlot(streamId);
-            if (head != null) {
-                onHead(streamId, head, false);
-            }
-        }
-    }
-
-    /** Drops the head, if the slot has one. */
-    Transfer inflateSlot(int streamId) {
-        SlotExchanges slots = client.getSlotExchanges();
-        int slot = streams.findExchangeSlot(streamId);
-        long sentNanos = slots.getSentNanos(slot);
-        Transfer transfer = new Transfer(slots.inflateSent(slot), this, streamId, sentNanos);
-        slots.attachHandle(transfer.exchange, transfer);
-        streams.replaceExchangeSlot(streamId, transfer);
-        if (streams.getConfirmedNanos(streamId) < 0) {
-            evidence.unconfirmed.setTransfer(transfer);
-        } else {
-            transfer.confirmArrival(streams.getConfirmedNanos(streamId));
-        }
-        return transfer;
-    }
-
-    private void inflateAllSlots() {
-        for (int streamId = streams.getFirstStreamId(); streamId < streams.getNextStreamId(); streamId += 2) {
-            if (streams.findExchangeSlot(streamId) != StreamTable.NO_SLOT) {
-                inflateSlot(streamId);
-            }
-        }
-    }
-
-    private void inflateStreamsWithHead() {
-        streamsWithHead.forEach(this::inflateStream);
-        streamsWithHead.clear();
-    }
-
-    private boolean tryCompleteSlot(int streamId, byte[] bytes, int start, int count) {
-        int slot = streams.findExchangeSlot(streamId);
-        ResponseHead head = slot == StreamTable.NO_SLOT ? null : streams.getHead(streamId);
-        if (head == null || count > Math.min(BodyBuffer.SMALL_BODY_BYTES, client.resources.getMaxDocumentBytes())) {
-            return false;
-        }
-        SlotExchanges slots = client.getSlotExchanges();
-        int declaredLength = head.getNumber(ResponseHead.Field.CONTENT_LENGTH);
-        if ((declaredLength >= 0 && declaredLength != count)
-                || head.getField(ResponseHead.Field.CONTENT_ENCODING) != null
-                || !slots.hasRdfBody(slot, head)) {
-            return false;
-        }
-        long nowNanos = client.clock.getNanos();
-        evidence.recordAnswer(streamId, slots.getSentNanos(slot), nowNanos);
-        failures.recordSharedResponse(streamId);
-        pool.evidence.recordResponse(slots.getSentNanos(slot), nowNanos);
-        long arrivalNanos = direct ? streams.getConfirmedNanos(streamId) : client.clock.updateTime();
-        streams.replaceExchangeSlot(streamId, null);
-        slots.completeSlot(slot, arrivalNanos, head, Body.borrowRange(bytes, start, start + count));
-        reportState();
-        return true;
-    }
-
-    private void encodeSlots(ByteBuf output, long maxBytes) {
-        int index = 0;
-        for (; index < unsentSlots.size() && hasCapacity() && output.readableBytes() < maxBytes; index++) {
-            SlotExchanges slots = client.getSlotExchanges();
-            int slot = unsentSlots.getInt(index);
-            int streamId = streams.getNextStreamId();
-            switch (slots.beginWrite(slot, this, streamId)) {
-                case WRITE -> {
-                    Http2Frames.writeRequest(
-                            streamId, slots.getUrl(slot), slots.getHeaderFields(slot), encoder, output);
-                    streams.addExchangeSlot(slot);
-                    evidence.unconfirmed.addStream(slots.getSentNanos(slot), null);
-                }
-                case DEFER -> deferredSlots.add(slot);
-                case WITHDRAW -> {}
-            }
-        }
-        unsentSlots.removeElements(0, index);
-        IntArrays.reverse(deferredSlots.elements(), 0, deferredSlots.size());
-        unsentSlots.addAll(0, deferredSlots);
-        deferredSlots.clear();
     }
 
     @Override
@@ -268,7 +147,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
 
     @Override
     void failTransfers(Failure failure) {
-        inflateAllSlots();
         streams.removeTransfersAfter(0).forEach(transfer -> failures.failByClose(transfer, failure));
         evidence.boundArrivals();
     }
@@ -281,7 +159,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
         resumeIfWindowLimited();
         try {
             parser.parseInput(input);
-            inflateStreamsWithHead();
         } catch (ProtocolException e) {
             closeConnection(failures.createProtocolError(String.valueOf(e.getMessage())));
         }
@@ -290,14 +167,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
     /** Overlaps the cache misses on requests that were last touched a response time ago. */
     @Override
     public void prefetchStreams(IntArrayList streamIds) {
-        for (int depth = 0; depth < 3; depth++) {
-            for (int index = 0; index < streamIds.size(); index++) {
-                int slot = streams.findExchangeSlot(streamIds.getInt(index));
-                if (slot != StreamTable.NO_SLOT) {
-                    client.getSlotExchanges().prefetchSlot(slot, depth, prefetcher);
-                }
-            }
-        }
         for (int index = 0; index < streamIds.size(); index++) {
             Transfer transfer = streams.findTransfer(streamIds.getInt(index));
             if (transfer != null) {
@@ -315,15 +184,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
 
     @Override
     public void onHead(int streamId, ResponseHead head, boolean endOfStream) {
-        if (streams.findExchangeSlot(streamId) != StreamTable.NO_SLOT
-                && streams.getHead(streamId) == null
-                && !endOfStream
-                && head.getStatus() == HttpResponseStatus.OK.code()) {
-            streams.setHead(streamId, head);
-            streamsWithHead.add(streamId);
-            return;
-        }
-        inflateStream(streamId);
         Transfer transfer = streams.findTransfer(streamId);
         if (transfer == null) {
             return;
@@ -349,10 +209,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
                     0, consumedWindowBytes, channel.alloc().ioBuffer()));
             consumedWindowBytes = 0;
         }
-        if (endOfStream && tryCompleteSlot(streamId, bytes, start, count)) {
-            return;
-        }
-        inflateStream(streamId);
         Transfer transfer = streams.findTransfer(streamId);
         if (transfer == null) {
             return;
@@ -372,7 +228,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
 
     @Override
     public void onReset(int streamId, long errorCode) {
-        inflateStream(streamId);
         Transfer transfer = streams.removeTransfer(streamId);
         if (transfer != null) {
             evidence.recordAnswer(transfer, client.clock.getNanos());
@@ -398,8 +253,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
     public void onGoAway(int lastStreamId, long errorCode) {
         draining = true;
         failures.recordGoAway(lastStreamId, errorCode, streams.getNextStreamId());
-        inflateStreamsWithHead();
-        inflateAllSlots();
         streams.removeTransfersAfter(lastStreamId).forEach(failures::failUnprocessed);
         if (isWriteBlocked()) {
             closeConnection(Failure.CLOSED_BY_CLIENT);
@@ -468,8 +321,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
             Transfer transfer = new Transfer(exchange, this, streams.getNextStreamId());
             switch (exchange.beginWrite(transfer)) {
                 case WRITE -> {
-                    Http2Frames.writeRequest(
-                            transfer.streamId, exchange.getUrl(), exchange.getHeaderFields(), encoder, output);
+                    Http2Frames.writeRequest(transfer.streamId, exchange, encoder, output);
                     streams.addTransfer(transfer);
                     evidence.recordRequest(transfer);
                     written.add(exchange);
@@ -481,7 +333,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener, 
         while (!deferred.isEmpty()) {
             queue.addFirst(deferred.removeFirst());
         }
-        encodeSlots(output, maxBytes);
         return output;
     }
 

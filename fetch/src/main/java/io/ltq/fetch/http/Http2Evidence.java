@@ -3,6 +3,8 @@ package io.ltq.fetch.http;
 import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 
+import java.util.ArrayDeque;
+
 /**
  * How far the server has read an HTTP/2 connection. TCP delivers in order, so a frame on a stream confirms the arrival of all
  * earlier requests, and a PING acknowledgement that of all requests before the PING. A busy connection therefore needs no PING.
@@ -12,7 +14,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private final Runnable pingWriter;
     /** In the order of writing. A cancelled request stays here, because it may still arrive. */
-    final UnconfirmedStreams unconfirmed;
+    private final ArrayDeque<Transfer> unconfirmed = new ArrayDeque<>(4);
 
     private long pingSentNanos;
     private int lastStreamIdBeforePing;
@@ -21,25 +23,20 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
 
-    Http2Evidence(Http2Connection connection, Runnable pingWriter) {
+    Http2Evidence(Connection connection, Runnable pingWriter) {
         super(connection);
         this.pingWriter = pingWriter;
         recordReceipt(connection.client.clock.getNanos());
-        unconfirmed = new UnconfirmedStreams(connection);
     }
 
     void recordRequest(Transfer transfer) {
-        unconfirmed.addStream(transfer.sentNanos, transfer);
+        unconfirmed.add(transfer);
     }
 
     /** Records that the server has sent a frame on the stream of {@code transfer}. */
     void recordAnswer(Transfer transfer, long nowNanos) {
-        recordAnswer(transfer.streamId, transfer.sentNanos, nowNanos);
-    }
-
-    void recordAnswer(int streamId, long sentNanos, long nowNanos) {
-        recordRoundTrip(sentNanos, nowNanos);
-        confirmStreams(streamId, nowNanos);
+        recordRoundTrip(transfer.sentNanos, nowNanos);
+        confirmStreams(transfer.streamId, nowNanos);
     }
 
     /** Records that a PING is written now, unless one is outstanding. */
@@ -48,9 +45,9 @@ final class Http2Evidence extends ConnectionEvidence {
             return false;
         }
         pingSentNanos = nowNanos;
-        lastStreamIdBeforePing = unconfirmed.isEmpty() ? 0 : unconfirmed.getLastStreamId();
+        lastStreamIdBeforePing = unconfirmed.isEmpty() ? 0 : unconfirmed.getLast().streamId;
         // A reaction was due to the oldest unconfirmed request already.
-        expectReaction(unconfirmed.isEmpty() ? nowNanos : unconfirmed.getFirstSentNanos());
+        expectReaction(unconfirmed.isEmpty() ? nowNanos : unconfirmed.getFirst().sentNanos);
         return true;
     }
 
@@ -72,10 +69,10 @@ final class Http2Evidence extends ConnectionEvidence {
         }
         if (hasUnconfirmedRequest(nowNanos - FORWARDING_BOUND_NANOS)) {
             sendPing(nowNanos);
-        } else if (unconfirmed.getLastStreamId() > acknowledgedStreamId) {
+        } else if (unconfirmed.getLast().streamId > acknowledgedStreamId) {
             if (isAcknowledgedByHost()) {
-                acknowledgedStreamId = unconfirmed.getLastStreamId();
-                unconfirmed.stream().forEach(transfer -> transfer.recordHostAcknowledgement(nowNanos));
+                acknowledgedStreamId = unconfirmed.getLast().streamId;
+                unconfirmed.forEach(transfer -> transfer.recordHostAcknowledgement(nowNanos));
             } else {
                 sendPing(nowNanos);
             }
@@ -83,7 +80,7 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     boolean hasUnconfirmedRequest(long sentByNanos) {
-        return !unconfirmed.isEmpty() && unconfirmed.getFirstSentNanos() <= sentByNanos;
+        return !unconfirmed.isEmpty() && unconfirmed.getFirst().sentNanos <= sentByNanos;
     }
 
     /** Returns whether confirmations arrive so promptly that no request can be waiting long in the send buffer. */
@@ -101,7 +98,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     /** Bounds the arrival of the remaining requests, once their connection is closed and their transfers have ended. */
     void boundArrivals() {
-        unconfirmed.stream().forEach(Transfer::boundArrivalIfEnded);
+        unconfirmed.forEach(Transfer::boundArrivalIfEnded);
         unconfirmed.clear();
     }
 
@@ -149,9 +146,10 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     private void confirmStreams(int lastStreamId, long nowNanos) {
-        while (!unconfirmed.isEmpty() && unconfirmed.getFirstStreamId() <= lastStreamId) {
-            lastConfirmationDelayNanos = nowNanos - unconfirmed.getFirstSentNanos();
-            unconfirmed.confirmFirst(nowNanos);
+        while (!unconfirmed.isEmpty() && unconfirmed.getFirst().streamId <= lastStreamId) {
+            Transfer transfer = unconfirmed.remove();
+            lastConfirmationDelayNanos = nowNanos - transfer.sentNanos;
+            transfer.confirmArrival(nowNanos);
         }
     }
 }

@@ -35,14 +35,8 @@ final class Http2Failures {
     void recordResponse(Transfer transfer, int status) {
         if (exclusive && !RequestSize.isRejection(status, transfer.exchange)) {
             limits.recordAcceptedSize(transfer.exchange);
-        } else {
-            recordSharedResponse(transfer.streamId);
-        }
-    }
-
-    void recordSharedResponse(int streamId) {
-        if (!exclusive && !receivedGoAway) {
-            limits.recordAnswer(getRequestNumber(streamId));
+        } else if (!exclusive && !receivedGoAway) {
+            limits.recordAnswer(getRequestNumber(transfer.streamId));
         }
     }
 

@@ -1,13 +1,11 @@
 package io.ltq.fetch.http;
 
-import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
-import java.util.List;
 
 /** Writes the few frames (RFC 9113, section 6) that a client needs if it sends only GET requests. */
 final class Http2Frames {
@@ -51,12 +49,11 @@ final class Http2Frames {
     }
 
     /** Writes a HEADERS frame that ends its stream, and CONTINUATION frames if the block does not fit in it. */
-    static void writeRequest(
-            int streamId, DocumentUrl url, List<HeaderField> fields, HpackEncoder encoder, ByteBuf output) {
+    static void writeRequest(int streamId, Exchange exchange, HpackEncoder encoder, ByteBuf output) {
         int frameStart = output.writerIndex();
         writeFrameHeader(0, Http2FrameTypes.HEADERS, Http2Flags.END_STREAM | Http2Flags.END_HEADERS, streamId, output);
         int blockStart = output.writerIndex();
-        encoder.encodeRequest(url, fields, output);
+        encoder.encodeRequest(exchange.getUrl(), exchange.getHeaderFields(), output);
         int blockLength = output.writerIndex() - blockStart;
         if (blockLength <= MAX_PAYLOAD_BYTES) {
             output.setMedium(frameStart, blockLength);

@@ -75,11 +75,6 @@ final class OriginPool {
         }
     }
 
-    @Nullable
-    Http2Connection findCarrier() {
-        return multiplexed && !available.isEmpty() && available.getLast() instanceof Http2Connection last ? last : null;
-    }
-
     boolean isMultiplexed() {
         return multiplexed;
     }

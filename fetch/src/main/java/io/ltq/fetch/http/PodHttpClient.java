@@ -24,9 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -67,8 +65,6 @@ public final class PodHttpClient implements AutoCloseable {
     private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
     private long lastReviewPeriod;
-    private final ArrayDeque<Http2Connection> slotConnections = new ArrayDeque<>();
-    private @Nullable SlotExchanges slotExchanges;
     private boolean closed;
 
     /** The number of pools with a connection attempt in progress. */
@@ -88,26 +84,6 @@ public final class PodHttpClient implements AutoCloseable {
 
     public void recordOwnOutage() {
         lastOwnOutageNanos = clock.getNanos();
-    }
-
-    public void setSlotExchanges(SlotExchanges exchanges) {
-        slotExchanges = exchanges;
-    }
-
-    SlotExchanges getSlotExchanges() {
-        return Objects.requireNonNull(slotExchanges);
-    }
-
-    public SlotExchanges.@Nullable Carrier findCarrier(OriginRules rules, DocumentUrl url, List<HeaderField> fields) {
-        OriginPool pool = pools.get(rules);
-        return pool != null && pool.limits.acceptsHead(RequestSize.countHeadBytes(url, fields))
-                ? pool.findCarrier()
-                : null;
-    }
-
-    void scheduleSlots(Http2Connection connection) {
-        slotConnections.add(connection);
-        workListener.run();
     }
 
     public void submitExchange(Exchange exchange) {
@@ -131,9 +107,6 @@ public final class PodHttpClient implements AutoCloseable {
             OriginPool pool = isBatch ? batchingPools.remove() : unbatchedPools.remove();
             multiplexedCount += isBatch && pool.isMultiplexed() ? 1 : 0;
             dispatchPool(pool);
-        }
-        while (flushBatches && !slotConnections.isEmpty()) {
-            multiplexedCount += slotConnections.remove().sendSlots() ? 1 : 0;
         }
         while (flushBatches && !unflushedChannels.isEmpty()) {
             unflushedChannels.remove().flush();

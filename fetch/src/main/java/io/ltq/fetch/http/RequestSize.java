@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.ltq.fetch.pod.DocumentUrl;
 import java.util.List;
 
 /** Measures a request head as SETTINGS_MAX_HEADER_LIST_SIZE does, a little too high. */
@@ -14,11 +13,8 @@ final class RequestSize {
     private RequestSize() {}
 
     static int countHeadBytes(Exchange exchange) {
-        return countHeadBytes(exchange.getUrl(), exchange.getHeaderFields());
-    }
-
-    static int countHeadBytes(DocumentUrl url, List<HeaderField> fields) {
-        int byteCount = FIXED_BYTES + url.text().length();
+        int byteCount = FIXED_BYTES + exchange.getUrl().text().length();
+        List<HeaderField> fields = exchange.getHeaderFields();
         for (int index = 0; index < fields.size(); index++) {
             byteCount += fields.get(index).value.length;
         }

@@ -32,10 +32,10 @@ abstract class SentRequest implements Exchange.Handle {
     /** Whether {@link UnreadRequests} will bound the arrival. */
     private boolean awaitingEvidence;
 
-    SentRequest(Exchange exchange, Connection connection, long sentNanos) {
+    SentRequest(Exchange exchange, Connection connection) {
         this.exchange = exchange;
         this.connection = connection;
-        this.sentNanos = sentNanos;
+        sentNanos = connection.client.clock.getNanos();
         lastProgressNanos = sentNanos;
     }
 

@@ -18,10 +18,6 @@ final class ServerLimits {
                 && (headBytes <= maxFieldBytes || RequestSize.countLargestFieldBytes(exchange) <= maxFieldBytes);
     }
 
-    boolean acceptsHead(int headBytes) {
-        return headBytes <= Math.min(maxHeadBytes, maxFieldBytes);
-    }
-
     void recordAcceptedSize(Exchange exchange) {
         maxHeadBytes = Math.max(maxHeadBytes, RequestSize.countHeadBytes(exchange));
         maxFieldBytes = Math.max(maxFieldBytes, RequestSize.countLargestFieldBytes(exchange));

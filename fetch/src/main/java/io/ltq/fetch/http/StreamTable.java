@@ -1,7 +1,6 @@
 package io.ltq.fetch.http;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +9,7 @@ import org.jspecify.annotations.Nullable;
  * about the same time, so they share cache lines, which a hash table would scatter. Confined to the connection's event loop.
  */
 final class StreamTable {
-    static final int NO_SLOT = 0;
-
     private @Nullable Transfer[] slots = new Transfer[4];
-
-    // For the streams of SlotExchanges, which have no transfer.
-    private int[] exchangeSlots = new int[4];
-    private long[] confirmedNanos = new long[4];
-    private @Nullable ResponseHead[] heads = new ResponseHead[4];
     /** The id of the oldest open stream; {@link #nextStreamId} if there is none. */
     private int firstStreamId = 1;
 
@@ -38,85 +30,14 @@ final class StreamTable {
 
     /** Opens the stream {@link #getNextStreamId}. */
     void addTransfer(Transfer transfer) {
-        int index = openStream();
-        slots[index] = transfer;
-    }
-
-    void addExchangeSlot(int exchangeSlot) {
-        int index = openStream();
-        exchangeSlots[index] = exchangeSlot;
-        confirmedNanos[index] = -1;
-    }
-
-    int findExchangeSlot(int streamId) {
-        return streamId >= firstStreamId && streamId < nextStreamId && streamId % 2 == 1
-                ? exchangeSlots[getSlot(streamId)]
-                : NO_SLOT;
-    }
-
-    int getFirstStreamId() {
-        return firstStreamId;
-    }
-
-    long getConfirmedNanos(int streamId) {
-        return confirmedNanos[getSlot(streamId)];
-    }
-
-    void setConfirmedNanos(int streamId, long timeNanos) {
-        confirmedNanos[getSlot(streamId)] = timeNanos;
-    }
-
-    @Nullable
-    ResponseHead getHead(int streamId) {
-        return heads[getSlot(streamId)];
-    }
-
-    void setHead(int streamId, ResponseHead head) {
-        heads[getSlot(streamId)] = head;
-    }
-
-    /** Replaces a stream's exchange slot with {@code transfer}, or closes the stream if that is null. */
-    void replaceExchangeSlot(int streamId, @Nullable Transfer transfer) {
-        exchangeSlots[getSlot(streamId)] = NO_SLOT;
-        heads[getSlot(streamId)] = null;
-        slots[getSlot(streamId)] = transfer;
-        if (transfer == null) {
-            closeStream();
+        if ((nextStreamId - firstStreamId) / 2 == slots.length) {
+            List<Transfer> open = listTransfersAfter(0);
+            slots = new Transfer[2 * slots.length];
+            open.forEach(other -> slots[getSlot(other.streamId)] = other);
         }
-    }
-
-    private int openStream() {
-        int length = slots.length;
-        if ((nextStreamId - firstStreamId) / 2 == length) {
-            slots = Arrays.copyOf(slots, 2 * length);
-            exchangeSlots = Arrays.copyOf(exchangeSlots, 2 * length);
-            confirmedNanos = Arrays.copyOf(confirmedNanos, 2 * length);
-            heads = Arrays.copyOf(heads, 2 * length);
-            for (int streamId = firstStreamId; streamId < nextStreamId; streamId += 2) {
-                int index = getSlot(streamId);
-                if (index >= length) {
-                    slots[index] = slots[index - length];
-                    exchangeSlots[index] = exchangeSlots[index - length];
-                    confirmedNanos[index] = confirmedNanos[index - length];
-                    heads[index] = heads[index - length];
-                    slots[index - length] = null;
-                    exchangeSlots[index - length] = NO_SLOT;
-                    heads[index - length] = null;
-                }
-            }
-        }
+        slots[getSlot(nextStreamId)] = transfer;
         nextStreamId += 2;
         size++;
-        return getSlot(nextStreamId - 2);
-    }
-
-    private void closeStream() {
-        size--;
-        while (firstStreamId < nextStreamId
-                && exchangeSlots[getSlot(firstStreamId)] == NO_SLOT
-                && slots[getSlot(firstStreamId)] == null) {
-            firstStreamId += 2;
-        }
     }
 
     @Nullable
@@ -132,7 +53,10 @@ final class StreamTable {
         Transfer transfer = findTransfer(streamId);
         if (transfer != null) {
             slots[getSlot(streamId)] = null;
-            closeStream();
+            size--;
+            while (firstStreamId < nextStreamId && slots[getSlot(firstStreamId)] == null) {
+                firstStreamId += 2;
+            }
         }
         return transfer;
     }

@@ -38,11 +38,7 @@ final class Transfer extends SentRequest {
     private long receivedBytes;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
-        this(exchange, connection, streamId, connection.client.clock.getNanos());
-    }
-
-    Transfer(Exchange exchange, Connection connection, int streamId, long sentNanos) {
-        super(exchange, connection, sentNanos);
+        super(exchange, connection);
         this.streamId = streamId;
     }
 

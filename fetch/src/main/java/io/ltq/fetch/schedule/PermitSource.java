@@ -46,12 +46,12 @@ final class PermitSource {
         return grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
     }
 
-    void recordResponse(PodLocation location, long sentAtNanos) {
+    void recordResponse(PodRequest request) {
         long nowNanos = clock.getMonotonicNanos();
         if (authority.hasFormerOwners(nowNanos)) {
             readsByOrigin
-                    .computeIfAbsent(location.rules().origin(), origin -> new ServerReads(nowNanos))
-                    .recordResponse(sentAtNanos, nowNanos);
+                    .computeIfAbsent(request.location.rules().origin(), origin -> new ServerReads(nowNanos))
+                    .recordResponse(request.sentAtNanos, nowNanos);
         }
     }
 

@@ -78,12 +78,6 @@ final class Pod {
 
     private int requestCount;
 
-    // Written by SlotScheduler.
-    int firstSlot;
-    int lastSlot;
-    int queuedSlotCount;
-    long nextSlotCheckNanos = Long.MAX_VALUE;
-
     /** The head of the list of the exchanges that were sent and have not ended. */
     private @Nullable PodExchange firstExchange;
 
@@ -98,7 +92,6 @@ final class Pod {
         return queue == null
                 && pauses == null
                 && firstExchange == null
-                && firstSlot == SlotTable.NONE
                 && !writeInProgress
                 && limiter.isUnused(nowNanos);
     }

@@ -161,7 +161,7 @@ final class PodExchange implements Exchange {
     @Override
     public boolean onHead(ResponseHead head) {
         handlers.stragglers().recordResponse(this);
-        handlers.permits().recordResponse(request.location, request.sentAtNanos);
+        handlers.permits().recordResponse(request);
         request.pod.limiter.recordArrivalDelay(latestArrivalNanos - startNanos);
         documentHead = handlers.responses().acceptHead(this, head) ? head : null;
         return documentHead != null;

@@ -13,7 +13,6 @@ import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
-import io.ltq.fetch.http.SlotExchanges;
 import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +46,6 @@ public final class PodScheduler {
     private final PauseKeeper pauses;
     private final StragglerMonitor stragglers;
     private final RequestDispatcher dispatcher;
-    private final SlotScheduler slots;
 
     public PodScheduler(
             SchedulerHost host,
@@ -75,13 +73,6 @@ public final class PodScheduler {
                 stragglers,
                 new ResponseHandler(counters, retries, discovery, coalescer, outcomes));
         dispatcher = new RequestDispatcher(host, authority, clock, wheel, outcomes, handlers);
-        slots = new SlotScheduler(
-                new SlotScheduler.Parts(host, clock, counters, wheel, outcomes, coalescer, dispatcher, handlers),
-                hedgeDelay);
-    }
-
-    public SlotExchanges getSlotExchanges() {
-        return slots;
     }
 
     /**
@@ -181,19 +172,12 @@ public final class PodScheduler {
                 : discovery.getOrCreatePod(waiter.url, waiter.location);
         // The waiter's own location and pod key thus die young.
         waiter.location = pod.location;
-        boolean isPlain = !waiter.wasAdmitted
-                && !waiter.priority.isNearSeed()
-                && !waiter.keepsFresh
-                && (waiter.credential == null || waiter.credential.bearerToken() != null);
         waiter.joinedAtNanos = clock.getMonotonicNanos();
         demand.recordDemand(pod);
         dispatcher.recordDemand(pod, waiter);
-        if (coalescer.tryServeStored(waiter) || (isPlain && slots.tryAddSlot(pod, waiter))) {
-            waiter.isReusable = isPlain;
+        if (coalescer.tryServeStored(waiter)) {
             return;
         }
-        waiter.wasAdmitted = true;
-        slots.inflatePod(pod);
         if (pauses.isPaused(pod, waiter.scope)) {
             pauses.holdWaiter(pod, waiter);
         } else if (coalescer.prefersAnonymous(pod, waiter)) {
@@ -229,7 +213,6 @@ public final class PodScheduler {
     }
 
     private void servicePod(Pod pod) {
-        slots.servicePod(pod);
         if (pod.hasExchanges()) {
             stragglers.checkExchanges(pod, this::sendHedge);
         }

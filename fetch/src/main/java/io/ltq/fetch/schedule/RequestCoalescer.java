@@ -170,36 +170,6 @@ final class RequestCoalescer {
         }
     }
 
-    boolean mayHaveStored(Waiter waiter) {
-        return cache.mayContain(waiter.url, CredentialScope.ANONYMOUS) || cache.mayContain(waiter.url, waiter.scope);
-    }
-
-    /** As {@link #prefersAnonymous}, for a new waiter whose URL has neither a stored response nor an open request. */
-    boolean isExpectedShared(Waiter waiter) {
-        return history.getVisibility(waiter.url) == Visibility.SHARED;
-    }
-
-    /** As {@link #publishResponse} for a slot. Returns false if {@code waiter} is submitted again. */
-    boolean publishToSlot(Pod pod, Waiter waiter, PodResponse response, @Nullable Body podBody) {
-        if (response.directives().storable() && isWorthStoring(pod, waiter.url, response)) {
-            cache.storeResponse(waiter.url, podBody == null ? response : response.withBody(podBody.toByteArray()));
-        }
-        history.recordResponse(waiter.url, response);
-        if (canServe(response, waiter)) {
-            serveWaiter(waiter, response);
-            return true;
-        }
-        waiter.requiresCredential |= !response.scope().equals(waiter.scope) && !response.canStandIn();
-        outcomes.resubmitWaiter(waiter);
-        return false;
-    }
-
-    private boolean isWorthStoring(Pod pod, DocumentUrl url, PodResponse response) {
-        return (response.canStandIn() && pod.hasBacklog())
-                || history.predictsReuse(url, response)
-                || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND;
-    }
-
     private boolean canServe(PodResponse response, Waiter waiter) {
         CredentialScope scope = waiter.acceptsAnonymousCopy && response.isAnonymousDocument()
                 ? CredentialScope.ANONYMOUS
@@ -296,7 +266,11 @@ final class RequestCoalescer {
         boolean keptFresh = request.keepsFresh
                 && response.canStandIn()
                 && response.directives().lifetimeSeconds() > 0;
-        if (response.directives().storable() && (keptFresh || isWorthStoring(request.pod, request.url, response))) {
+        if (response.directives().storable()
+                && (keptFresh
+                        || (response.canStandIn() && request.pod.hasBacklog())
+                        || history.predictsReuse(request.url, response)
+                        || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND)) {
             cache.storeResponse(request.url, podBody == null ? response : response.withBody(podBody.toByteArray()));
         } else if (request.replacesStored) {
             cache.removeResponse(request.url, request.scope);

@@ -21,7 +21,7 @@ final class RequestDispatcher {
     private final TimingWheel wheel;
     private final WaiterOutcomes outcomes;
     private final PodExchange.Handlers handlers;
-    final BackgroundPacer pacer;
+    private final BackgroundPacer pacer;
     private final LoadShedder shedder;
 
     RequestDispatcher(
@@ -191,7 +191,7 @@ final class RequestDispatcher {
     }
 
     /** Returns whether a queue under {@code grant} is held up by a change of owner rather than by the pod limit. */
-    static boolean isChangingOwner(PermitGrant grant) {
+    private static boolean isChangingOwner(PermitGrant grant) {
         int halfCount = SendAuthority.POD_PERMIT_COUNT / 2;
         return grant.permitCount() <= halfCount || grant.maxInTransitCount() < halfCount;
     }

@@ -26,10 +26,10 @@ public final class Waiter {
     /** A deadline is only a hint, and its extensions arrive late; a waiter is assumed to wait this long. */
     private static final long MIN_WAIT_NANOS = SECONDS.toNanos(4);
 
-    Requester requester;
-    int requestId;
-    DocumentUrl url;
-    FetchPriority priority;
+    final Requester requester;
+    final int requestId;
+    final DocumentUrl url;
+    final FetchPriority priority;
     PodLocator locator;
     PodLocation location;
     /** The session's credential, if it may be sent to this document's origin. */
@@ -55,9 +55,6 @@ public final class Waiter {
     /** Whether the document is one that {@link CacheRefresher} keeps in the cache if it is public. */
     boolean keepsFresh;
 
-    /** Whether it has been admitted as an object, and so may have state that a slot lacks. */
-    boolean wasAdmitted;
-
     int retryCount;
     /** How often its requests were lost with a shared connection. */
     int interruptionCount;
@@ -73,56 +70,15 @@ public final class Waiter {
     boolean acceptsAnonymousCopy;
 
     boolean requiresNewConnection;
-    /** Set if it has passed through the flat path only, which retains no waiter and changes none of its flags. */
-    boolean isReusable;
-
     private boolean counted;
 
     public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, FetchPriority priority) {
-        this(requester, requestId, url, locator, locator.locatePod(url), priority);
-    }
-
-    private Waiter(
-            Requester requester,
-            int requestId,
-            DocumentUrl url,
-            PodLocator locator,
-            PodLocation location,
-            FetchPriority priority) {
         this.priority = priority;
         keepsFresh = priority.isNearSeed();
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
-        this.locator = locator;
-        this.location = location;
-        updateCredential();
-    }
-
-    /** Returns a waiter that has been counted already. */
-    static Waiter reuseOrCreate(
-            @Nullable Waiter waiter,
-            Requester requester,
-            int requestId,
-            DocumentUrl url,
-            PodLocator locator,
-            PodLocation location,
-            FetchPriority priority) {
-        if (waiter == null || !waiter.isReusable) {
-            Waiter created = new Waiter(requester, requestId, url, locator, location, priority);
-            created.counted = true;
-            return created;
-        }
-        waiter.isReusable = false;
-        waiter.requester = requester;
-        waiter.requestId = requestId;
-        waiter.url = url;
-        waiter.locator = locator;
-        waiter.location = location;
-        waiter.priority = priority;
-        waiter.keepsFresh = priority.isNearSeed();
-        waiter.updateCredential();
-        return waiter;
+        locatePod(locator);
     }
 
     /**
@@ -138,10 +94,6 @@ public final class Waiter {
         IntConsumer returnListener =
                 requestId -> listener.onResult(requestId, new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
         return new Waiter(new Requester(context, null, listener, returnListener), 0, url, locator, priority);
-    }
-
-    public boolean isReusable() {
-        return isReusable;
     }
 
     public boolean isUrgent() {
