@@ -132,3 +132,26 @@ no sample fell into certificate validation. So little was left to remove:
 
 io_uring was not tried again. It would save the entry into the kernel, not TCP's work, and it had tied before. These changes cannot
 bring 70 µs per document down to 50: a send, a receive and a new connection per failing request are what HTTP/1.1 costs.
+
+## Churn after a burst
+The pool did add churn of its own. Two nodes of two cores were offered 3 homepages a second over plain HTTP/1.1, from a simulator on one core of a busy machine. They opened 0.13 connections per request,
+where timeouts explain 0.046. The simulator was far below its descriptor limit, but took about a second to accept a query's burst of connections. `AcceptQueueMonitor` took that for a connection
+limit and closed the idle connections, so the next query needed another burst.
+
+| Idle connections are closed | Opened per request | Connecting and closing, % of the network loops | Network loops, µs per document |
+| --- | --- | --- | --- |
+| During any backlog | 0.134 | 14.7 | 63.9 |
+| Once a connection has waited for 1 s | 0.107 | 13.4 | 67.6 |
+| **After 1 s without an accept, or a wait of 3 s** (97daaea) | 0.062 | 8.8 | 65.3 |
+
+Each row is one run, and the machine's load rose between them, so **no gain in total CPU time is established**. The price is a later reaction to a real limit. With 4,000 descriptors for the simulator,
+cold nodes refused 68-82% of the queries in both versions. In two pairs of runs, before and after:
+
+| | First pair | Second pair |
+| --- | --- | --- |
+| Accepted queries | 33, 21 | 35, 34 |
+| 90% of the rows over the floor, p99 | 1.52, 1.17 | 1.72, **5.11** |
+| End over the floor, p99 | 1.80, 1.74 | 1.68, **2.61** |
+
+Limiting the network loops to a wake-up every 2 ms was tried again, on one of the two nodes. It left 0.11 context switches per document, and sleeping and polling took 6.7 µs against 5.9.
+The socket write remains a fifth of the loops' time, and the profile showed no scan of the connections.

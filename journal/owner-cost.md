@@ -94,5 +94,41 @@ In [the runs that counted live objects](garbage-collector.md#fewer-live-objects)
 | `LoopRoutes` skips an emptied set of retained pods: CPU | 0.85, 0.98, 1.03 | 0.93, 0.86, 0.96 | No |
 | Followed links are keyed without their number's flag bits: CPU | 0.55, 0.42, 0.96 | 0.31, 0.41, 0.38 | No. Ten later runs had 0.25-1.05 |
 
-Request state in flat arrays was again not built. `Waiter`, `PodRequest`, `PodExchange` and `Transfer` together were 2-5% of the live objects and 5-7% of the allocated bytes, which bounds the gain for a collector
+Request state in flat arrays was built only [later](#request-state-in-flat-arrays). `Waiter`, `PodRequest`, `PodExchange` and `Transfer` together were 2-5% of the live objects and 5-7% of the allocated bytes, which bounds the gain for a collector
 that takes under 3% of the CPU time. The effect on cache misses is unknown. The largest allocation is the body, at 14-16%; reusing its array would need an owner for each body, which results and caches now share freely.
+
+## Less allocation
+The aim was to halve a node's 4.9 KB per document. **It is missed: 4.0 KB remain, and no gain in CPU time is established.** The machine was busy throughout.
+
+`FetchBenchmark` now parses Turtle. It ran at 45,000 documents/s on JDK 25 with a node's options. Each row includes those above it; the last row's third run was made later.
+
+| Change | Allocated bytes | CPU on the event loops, µs |
+| --- | --- | --- |
+| Before | 2,250, 2,276, 2,287 | 11.3, 9.5, 11.4 |
+| A small body is hashed and parsed in the read buffer | 1,539, 1,541, 1,541 | 10.7, 9.7, 11.1 |
+| Pods are located and request targets written without copies of the URL | 1,428, 1,430, 1,431 | 10.5, 11.2, 10.2 |
+
+In one cluster with an old and a new node of two cores each, at 7 homepages a second, async-profiler counted 4,880 and 3,970 bytes per document, of which 2,500 and 1,570 in or below `fetch`.
+Their network loops took 16.4 and 16.5 µs. Of what remains, the query loops allocate 1,800 bytes, the network loops 1,600, the bookie 270 and the API 200. The owner's largest sites are
+the response head (280 bytes) and the block of triples (130). Encoding that block straight into the peer frame, and URLs without strings, were not built: each would save about 3%.
+
+The earlier guess that a reused body needs an owner was wrong. It is projected before any result exists and copied for the cache, so no result refers to the buffer. The parser must now respect a range
+in an array that holds other users' responses, which `TripleBlockTest` checks by cutting documents at every byte.
+
+The first profile showed 7.3 KB, because `ltq bench` downloads the manifests of 600 queries by default, which in a short run is all of them. The API's threads then took 11% of the CPU time.
+The runs above had `--sample 1`.
+
+## Request state in flat arrays
+Commit 5d18e76 built it, and the next one reverted it. A session sends a batch of arrays, and a request is a slot in three arrays from its admission through pacing, the write and its confirmation to the response.
+Anything unusual at a pod, such as a second waiter, a late response or a reset, first inflates that pod's slots to `Waiter`, `PodRequest`, `PodExchange` and `Transfer`. Slots still refer to a URL object,
+and serve neither DPoP nor HTTP/1.1. In the reference world they took 74% of the time spent hashing bodies. The fetch and peer tests and the cluster simulation passed, and the first cluster record below verified.
+
+| Per document, on a busy machine | Objects | Slots |
+| --- | --- | --- |
+| `FetchBenchmark`, alternating: allocated bytes | 1,437, 1,429, 1,451 | 1,073, 1,098, 1,117 |
+| CPU on the event loops, µs | 11.4, 10.8, 10.9 | 12.4, 10.2, 12.5 |
+| Two nodes of one cluster, then with swapped cores: allocated bytes in or below `fetch` | 1,588, 1,568 | 1,361, 1,334 |
+| CPU on the network loops, µs | 19.3, 19.8 | 20.1, 21.8 |
+
+**Slots save 6% of a node's allocation, and were slower in four of five pairs.** The likely cause is that they remove no cache miss: after a response time, three array rows are as cold as a few objects that were
+allocated together, and the URL, the session and the pod must be loaded either way. That does not pay for 1,200 lines with a second copy of the checks that keep the pod limit.
