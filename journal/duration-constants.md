@@ -69,3 +69,6 @@ Outside admission, its 28 became 16. Two went with the connection pools and the 
 | A download for sign-in | 4 and 5 s | 5 s |
 | The greatest age of a proof, for its record and for a gap | 250 and 300 s | 300 s |
 | The two steps of a shutdown | 7 s each | 8 and 6 s |
+
+Admission lost four, which makes **88 in all**. It samples on the cluster's tick, and a throttled query polls at the common retry interval, 50 ms instead of 20. The baseline
+delay is capped by the target itself, 9 ms instead of 12, and the wait for a template's estimate is computed from the observation time, of which it was a copy.

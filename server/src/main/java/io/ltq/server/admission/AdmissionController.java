@@ -6,6 +6,7 @@ import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.peer.transport.PeerLoad;
@@ -13,6 +14,7 @@ import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.BacklogExtent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -33,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class AdmissionController implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
     private static final long PROBE_INTERVAL_MILLIS = 45;
-    private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
     /** A query that left only this share of its documents unfinished still shows the size of its template. */
     private static final double MAX_STRAGGLER_SHARE = 0.1;
@@ -101,8 +102,8 @@ public final class AdmissionController implements AutoCloseable {
         throttle = new WorkThrottle(policy.getSpareRate(), machine.time().getNanos());
 
         sampler.scheduleWithFixedDelay(queues::submitProbes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        sampler.scheduleWithFixedDelay(
-                this::runSampler, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        long tickMillis = ClusterTimes.TICK_INTERVAL.toMillis();
+        sampler.scheduleWithFixedDelay(this::runSampler, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
     }
 
     /**
@@ -137,6 +138,11 @@ public final class AdmissionController implements AutoCloseable {
     /** Returns whether the first queries like {@code submission} have started too recently to predict its cost. */
     public boolean isAwaitingEstimate(Submission submission) {
         return policy.isAwaitingEstimate(submission);
+    }
+
+    /** Returns twice the time within which a new template has an estimate, unless the node is saturated. */
+    public static Duration getEstimateTimeout() {
+        return Duration.ofSeconds(2L * QueryTemplate.OBSERVATION_SECONDS);
     }
 
     /** Returns a permit, or throws {@code busy}. */
@@ -223,7 +229,8 @@ public final class AdmissionController implements AutoCloseable {
             long nowNanos = machine.time().getNanos();
             double intervalSeconds = (nowNanos - lastSampleNanos) / 1e9;
             lastSampleNanos = nowNanos;
-            overloadClock.expectSample(nowNanos, nowNanos + 2 * TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS));
+            overloadClock.expectSample(
+                    nowNanos, nowNanos + 2 * TimeUnit.MILLISECONDS.toNanos(ClusterTimes.TICK_INTERVAL.toMillis()));
             sampleQueries();
             sampleLoad(intervalSeconds);
         } catch (RuntimeException exception) {

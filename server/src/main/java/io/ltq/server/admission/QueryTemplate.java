@@ -28,7 +28,7 @@ final class QueryTemplate {
     private static final int MAX_USER_COUNT = 15;
 
     /** A query that has neither fanned out nor computed in this time, with no standing queue, waits for a slow pod. */
-    private static final double OBSERVATION_SECONDS = 2;
+    static final int OBSERVATION_SECONDS = 2;
 
     /** Less computation is the cost of a few hundred documents, which needs no limit of its own. */
     private static final double MIN_COMPUTATION_SECONDS = 0.01;

@@ -1,11 +1,11 @@
 package io.ltq.server.admission;
 
 import io.ltq.api.QueryDelay;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -17,8 +17,6 @@ import java.util.function.LongSupplier;
 final class RegulatedSession extends ForwardingFetchSession {
     /** One reservation covers many small slices. */
     private static final int WORK_PER_RESERVATION = 256;
-
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final IntPredicate isThrottledAtUrlCount;
     private final WorkThrottle throttle;
@@ -71,7 +69,7 @@ final class RegulatedSession extends ForwardingFetchSession {
                     !throttle.tryAcquireWork(sequenceNumber, work - reservedWork + WORK_PER_RESERVATION, polledAtNanos);
             reservedWork = isWaiting ? reservedWork : work + WORK_PER_RESERVATION;
         }
-        return isWaiting ? POLL_INTERVAL_NANOS : 0;
+        return isWaiting ? ClusterTimes.RETRY_INTERVAL.toNanos() : 0;
     }
 
     @Override

@@ -15,8 +15,6 @@ final class WorkWindow {
     /** Delay at a lower utilization is the machines' baseline, such as the host's scheduling, which refusals do not remove. */
     private static final double MAX_BASELINE_UTILIZATION = 0.5;
 
-    private static final double MAX_BASELINE_SECONDS = 0.012;
-
     /** Every query waits for the slowest owner, whose delay beyond this scales the window down for as long as it lasts. */
     private static final double MAX_NODE_DELAY_SECONDS = AdmissionPolicy.MAX_DELAY_SECONDS / 2;
 
@@ -65,7 +63,7 @@ final class WorkWindow {
     /** Adapts the size to the {@code cluster}'s mean report, and to the delay of its slowest node. */
     void recordLoad(double intervalSeconds, LoadReport cluster, double maxDelaySeconds) {
         if (cluster.utilization() < MAX_BASELINE_UTILIZATION || cluster.delaySeconds() < baselineSeconds.getMean()) {
-            baselineSeconds.addSample(Math.min(cluster.delaySeconds(), MAX_BASELINE_SECONDS), intervalSeconds);
+            baselineSeconds.addSample(Math.min(cluster.delaySeconds(), TARGET_DELAY_SECONDS), intervalSeconds);
         }
         delayLoad = Math.max(0, cluster.delaySeconds() - baselineSeconds.getMean()) / TARGET_DELAY_SECONDS;
         usableShare = Math.min(

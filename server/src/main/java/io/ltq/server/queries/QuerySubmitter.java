@@ -22,9 +22,6 @@ public final class QuerySubmitter {
     /** Covers a late lease renewal or the replacement of a ledger. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Twice the time within which admission has an estimate for a new template, unless the node is saturated. */
-    private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(4);
-
     private final Readiness readiness;
     private final AdmissionController admission;
     private final QueryLauncher launcher;
@@ -91,7 +88,7 @@ public final class QuerySubmitter {
 
     private Future<QueryHandle> admitQuery(
             ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
-        if (admission.isAwaitingEstimate(submission) && call.mayRetry(ESTIMATE_TIMEOUT)) {
+        if (admission.isAwaitingEstimate(submission) && call.mayRetry(AdmissionController.getEstimateTimeout())) {
             return call.awaitRetryInterval()
                     .compose(unused -> startQuery(call, identity, request, reservation, submission));
         }
