@@ -142,7 +142,7 @@ limit and closed the idle connections, so the next query needed another burst.
 | --- | --- | --- | --- |
 | During any backlog | 0.134 | 14.7 | 63.9 |
 | Once a connection has waited for 1 s | 0.107 | 13.4 | 67.6 |
-| **After 1 s without an accept, or a wait of 3 s** (97daaea) | 0.062 | 8.8 | 65.3 |
+| After 1 s without an accept, or a wait of 3 s (97daaea) | 0.062 | 8.8 | 65.3 |
 
 Each row is one run, and the machine's load rose between them, so **no gain in total CPU time is established**. The price is a later reaction to a real limit. With 4,000 descriptors for the simulator,
 cold nodes refused 68-82% of the queries in both versions. In two pairs of runs, before and after:
@@ -152,6 +152,8 @@ cold nodes refused 68-82% of the queries in both versions. In two pairs of runs,
 | Accepted queries | 33, 21 | 35, 34 |
 | 90% of the rows over the floor, p99 | 1.52, 1.17 | 1.72, **5.11** |
 | End over the floor, p99 | 1.80, 1.74 | 1.68, **2.61** |
+
+The change was reverted, since it may degrade accepted queries and its gain is unproven.
 
 Limiting the network loops to a wake-up every 2 ms was tried again, on one of the two nodes. It left 0.11 context switches per document, and sleeping and polling took 6.7 µs against 5.9.
 The socket write remains a fifth of the loops' time, and the profile showed no scan of the connections.

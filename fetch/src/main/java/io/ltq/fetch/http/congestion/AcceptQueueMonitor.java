@@ -1,7 +1,6 @@
 package io.ltq.fetch.http.congestion;
 
 import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
-import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static io.ltq.fetch.FetchTimes.SURPLUS_IDLE_NANOS;
 import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
@@ -39,8 +38,6 @@ public final class AcceptQueueMonitor {
 
     private long latestAnsweredSentNanos = -1;
     private long lastBacklogNanos = -SILENCE_NANOS;
-    private long lastLimitNanos = -SILENCE_NANOS;
-    private long lastAcceptNanos;
     private long nextProbeNanos;
     private int releasedCount;
 
@@ -62,7 +59,6 @@ public final class AcceptQueueMonitor {
             entries.get(acceptedCount++).queuedUntilNanos = queuedUntilNanos;
         }
         entries.subList(0, acceptedCount).clear();
-        lastAcceptNanos = acceptedCount > 0 ? nowNanos : lastAcceptNanos;
         releasedCount = Math.max(0, releasedCount - acceptedCount);
     }
 
@@ -98,27 +94,11 @@ public final class AcceptQueueMonitor {
                 : Integer.MAX_VALUE;
     }
 
-    /**
-     * Returns whether the caller is to close a connection that has been idle for {@code idleNanos}, so that the server can accept
-     * another. One that is catching up with a burst keeps its connections, because a smaller pool would cause the next burst.
-     */
+    /** Returns whether the caller is to close a connection that has been idle for {@code idleNanos}, so that the server can accept another. */
     public boolean tryReleaseConnection(long idleNanos, long nowNanos) {
-        boolean hasBacklog = updateBacklog(nowNanos);
-        if (hasBacklog && !isCatchingUp(nowNanos)) {
-            lastLimitNanos = nowNanos;
-        }
-        if (nowNanos - lastLimitNanos >= SILENCE_NANOS) {
-            return false;
-        }
-        boolean isNeeded = hasBacklog && releasedCount < entries.size();
+        boolean isNeeded = updateBacklog(nowNanos) && releasedCount < entries.size();
         releasedCount += isNeeded ? 1 : 0;
-        return isNeeded || idleNanos >= SURPLUS_IDLE_NANOS;
-    }
-
-    /** A server at its limit also accepts a few connections, as others time out, so progress counts only for a while. */
-    private boolean isCatchingUp(long nowNanos) {
-        long oldestNanos = entries.get(0).sentNanos;
-        return nowNanos - Math.max(oldestNanos, lastAcceptNanos) < LATE_NANOS && nowNanos - oldestNanos < SILENCE_NANOS;
+        return isNeeded || (idleNanos >= SURPLUS_IDLE_NANOS && hadRecentBacklog(nowNanos));
     }
 
     private boolean updateBacklog(long nowNanos) {

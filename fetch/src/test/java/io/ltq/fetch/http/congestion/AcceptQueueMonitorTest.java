@@ -65,27 +65,6 @@ class AcceptQueueMonitorTest {
     }
 
     @Test
-    void keepsConnectionsOfServerThatCatchesUpWithBurst() {
-        Entry first = monitor.recordFirstRequest(SECOND / 2);
-        Entry last = createBacklog(100);
-        monitor.recordAccept(first, 2 * SECOND);
-
-        assertThat(monitor.hadRecentBacklog(2 * SECOND)).isTrue();
-        assertThat(monitor.tryReleaseConnection(0, 2 * SECOND)).isFalse();
-        monitor.recordAccept(last, 3 * SECOND);
-        assertThat(monitor.tryReleaseConnection(SECOND, 4 * SECOND)).isFalse();
-    }
-
-    @Test
-    void releasesConnectionsIfServerAcceptsTooSlowly() {
-        Entry first = monitor.recordFirstRequest(SECOND / 2);
-        createBacklog(100);
-        monitor.recordAccept(first, 4 * SECOND);
-
-        assertThat(monitor.tryReleaseConnection(0, 4 * SECOND)).isTrue();
-    }
-
-    @Test
     void stopsPostponingOnceServerHangs() {
         Entry entry = createBacklog(100);
         monitor.getAttemptLimit(3 * SECOND);
