@@ -44,8 +44,9 @@ The same check, about 300 calls a second on JDK 17, once per row. The machine wa
 | Two pools (72c6b3f); other nodes started on its cores in the last seconds | 1,232 | 5,194 | 0 | 2,791 | 403 |
 | One connection | 24 | 10,837 | 0 | 738 | 225 |
 | Also the new warm-up and thresholds, and the API's event loops as a queue of admission | not counted | 12,194 | 24 | 89 | 0 |
+| **Chosen** (4816cc6): without that queue | not counted | 12,061 | 0 | 87 | 0 |
 
-**Promise 5 is still not kept there:** the median call waits 1-2 s for its response to begin during the first 25 s. The API's event loops are the bottleneck, and a call passes them several times.
+**Promise 5 is still not kept there:** the median call waits 0.4-2.7 s for its response to begin during the first 20 s. The API's event loops are the bottleneck, and a call passes them several times.
 Admission counts documents, of which these queries have few, and does not watch those loops. With them as a queue, `HotPodTest` had 34-40% refusals at 1,000 queries a second, and none without, so that was taken back.
 A refusal cannot precede the registrars, because a repeated key must not get `busy`.
 
