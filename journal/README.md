@@ -19,6 +19,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 - [Probe order: adaptive or fixed](probe-order.md)
 - [Query shapes that the homepage does not have](query-shapes.md)
 - [The executor's cost per document](executor-cost.md)
+- [The order of slices](slice-order.md)
 - [Small requests that denote much work](request-expansion.md)
 
 ## Parsing

@@ -32,3 +32,14 @@ With 4 ms, two of three runs kept every latency bound, against none, but the ran
 
 The same commit did much better in the second series than in the first. That series ran on a fresh machine and fetched the manifests of 100 sampled queries instead of 600, which in 25 s are
 almost half of all. So serving manifests may be what delays first results; this was not isolated. Late first results came in bursts of two to four seconds, and hardly any of their excess was a wait for permits.
+
+## One stalled machine
+Samples from all 60 nodes, ten a second, showed why the rate had dips of a minute. One machine lost 1.8 cores to its host for six seconds. Its delay shrank the window from 86,000 to 13,000, and
+growing back at 10% a second was interrupted by the next such machine.
+
+The slowest node's delay now scales the usable part of the window, which returns within ten seconds, and leaves its size alone. In the mean, a node counts as at most twelve times the target.
+A factor without memory oscillated: in `ClusterAdmissionTest` a saturated owner's queue reached 0.81-0.98 s in three variants, against a bound of 0.75.
+
+## Open: a cold cluster under `demand`
+A new template is assumed to need 10,000 documents. When the first `demand` homepages end, after five seconds, the estimate falls to 1,050, although each of their documents costs about 2.5 times as much.
+Fifteen cold nodes then accepted everything for two seconds, and those queries took up to 9.7 times their floor at p99. Work should be counted in CPU time per template, or the estimate fall gradually.

@@ -118,3 +118,17 @@ The profile of the third run is flat. The roofline is 12 µs per document, and t
 Parsing Turtle is only 3.6%. The largest leaves are thread switches and interrupts, at 13%, and then the first touch of a pod, a request or a cache slot. The next design to try is one loop per
 core that runs queries and pods in phases on a common tick, with the owner's state in one flat record per visit instead of four objects per request. For the tail, late first results waited
 36% after their last response, on the way through the log, and 27% before their seed was requested.
+
+## Where the cores go
+Three further sets of 60 machines lost 0.11, 0.27 and 0.43 cores per node to their hosts. The second carried 390-400 homepages a second at 35 µs per document, and the third 300 at 44 µs, with nearly the same code.
+So the machines decide more than any change so far. Settings varied within these runs, and the two that were scored are void because simulators paused.
+
+| Guess | Finding |
+| --- | --- |
+| The peer mesh's packets limit the rate, so a grid of relays would pay | Halving the flushes freed under 0.1 cores |
+| The bytes do. A node sends 48 MB a second, of which 22 are requests to pods, mostly tokens | The kernel and the tunnel took 0.7 cores at a quarter of the load and 1.0 at all of it |
+| The collector's pacer caused the queues | They remain without it. During a cycle, 7% of the time, delays are five times as long |
+| A generational collector, a touched heap or no class unloading shortens them | Fifteen nodes each: peer messages waited 45-48 ms during a cycle in all four groups |
+
+In the two scored runs, 2.7% of the first results were late, where the bound allows 1%. The share was 6-8% when the receiving node was collecting, and 11-14% when it had lost 1.5 cores.
+It was 11% for floors of 150-300 ms, and under 1% above 600 ms.

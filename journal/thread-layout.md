@@ -56,3 +56,22 @@ At the higher load, G1's pauses of 150 ms came near its default target of 200 ms
 ## Two network loops again
 Side by side on 60 machines, nodes with two network loops used 1.95 cores and those with three 2.06. But in a run with much stolen time, the node with the longest
 queues was nearly always one with two: a loop cannot use more than what the host leaves of one core. Three stay.
+
+## Peer loops
+With admission forced open on 60 machines, the three network loops ran for 1.3 s per second and waited for a core for 1.5 s. So they were saturated, although half a core was idle and the query loops
+had little to do. Every message from a peer waited behind a batch of pod responses. Five layouts then ran side by side, twelve nodes each, at about 390 homepages a second.
+
+| Loops | Process, cores | Documents executed and owned, thousands per second | Delay of peer messages, mean / p99 ms | Of query loops |
+| --- | --- | --- | --- | --- |
+| 3 network, 2 query | 1.87 | 53, 60 | 11.8 / 86 | 1.8 / 17 |
+| 5 network, 2 query | 1.96 | 54, 53 | 11.2 / 78 | 4.5 / 40 |
+| **3 network, 2 peer, 2 query** | 1.93 | 55, 58 | 4.3 / 32 | 3.4 / 34 |
+| 3 network, and peers on 3 query loops | 1.91 | 57, 57 | 5.8 / 38 | 2.3 / 19 |
+| 4 network, each pinned to a core; 2 query | 2.00 | 57, 59 | 7.2 / 53 | 2.8 / 30 |
+
+The fourth row is as good as the third, but one query's long step would then delay other nodes' queries. Pinning needs native code. In a second run, one peer loop had 10.7 / 87 ms against 5.9-7.4 / 38-54 for two.
+
+## Background requests wait for a punctual tick
+A late tick used to give background requests a fifth of its time. They are now accepted only until 10 ms after the tick was due, and for at least a twentieth of the time. In the first run above,
+that took the network loops' delay from 6.4 / 62 ms before and 4.5 / 39 after to 3.6 / 33 between. A limit of 5 ms gave 2.8 / 28 but longer backlogs and refusals; a simulator stalled in that interval too.
+No effect on the queries' p99 could be told from the noise. The same load now makes a longer backlog, so admission counts a tenth of its age instead of a fifth.
