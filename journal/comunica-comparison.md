@@ -46,3 +46,28 @@ took 78.4 s with them and 78.7 s with the 4,096 that it now has.
 
 ltq's default rule answers short 1 and short 5 from two documents in 0.7 s. It finds only 10 of the 11 rows of short 3, so the
 comparison keeps `solid`.
+
+## Every template at c1a6b36
+
+[The comparison](../docs/comparison.md) has the method and a summary. Times are seconds, as medians of three runs.
+
+| Query | Requests: ltq, Comunica | 10 a second: command | Embedded | Comunica | 1,000 a second: command | Comunica |
+| --- | --- | --- | --- | --- | --- | --- |
+| discover 1 | 27, 27 | 4.83 | 6.12 | 4.86 | 2.82 | 2.98 |
+| discover 2 | 27, 27 | 4.68 | 6.02 | 4.96 | 2.67 | 2.95 |
+| discover 3 | 78, 78 | 8.45 | 9.36 | 8.69 | 3.60 | 3.86 |
+| discover 4 | 32, 32 | 4.69 | 5.74 | 4.89 | 2.79 | 2.94 |
+| discover 5 | 27, 27 | 4.62 | 5.64 | 4.80 | 2.73 | 2.89 |
+| discover 6 | 45, 45 | 4.78 | 6.04 | 4.96 | 2.68 | 2.94 |
+| discover 7 | 60, 72 | 4.69 | 5.83 | 5.00 | 2.91 | 3.49 |
+| discover 8 | 19, 18 | 1.28 | 2.33 | 1.46 | 1.14 | 1.41 |
+| short 1 | 28, 28 | 4.64 | 5.74 | 4.93 | 2.70 | 3.04 |
+| short 2 | 39, 3,700 | 3.19 | 4.29 | no row in 100 | not run | not run |
+| short 3 | 3,642, 4,502 | 74.9 | 76.4 | 77.4 | 5.15 | 15.4 |
+| short 4 | 1, 1 | 0.97 | 1.97 | 1.25 | 1.08 | 1.32 |
+| short 5 | 24, 28 | 4.35 | 5.29 | 5.37 | 2.99 | 3.30 |
+| short 6 | 1,535, 1,799 | 38.6 | 39.6 | 40.2 | 6.49 | 10.8 |
+| short 7 | 3,639, 4,503 | 75.7 | 76.1 | 79.4 | 5.50 | 17.2 |
+
+The command lost 2 of 45 single runs at the default rate. In six further runs at that rate, of b43f831, it had the lower median on
+all 14 queries that Comunica ends, and lost 5 of 84 single runs.

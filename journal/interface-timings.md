@@ -161,6 +161,8 @@ Afterwards b43f831 took 1.63, 3.39 and 2.75 s against 1.27, 1.80 and 1.97. The h
 f72c94a, so only one pair shows the gain.
 The hub's cases run in the listed order: f72c94a's cluster gets faster with each, and c1a6b36's does not. The cause is not established.
 
+At c1a6b36, a repeated idempotency key was answered in 0.03 s. As a feed under `demand`, the hub yielded 33,599 rows instead of 3,905 from the same budget of 80,000 documents.
+
 ## A streaming RDF/XML writer
 
 The regression remained: the check for characters decoded every row a second time, on top of Jena's graph and writer. `RdfXmlWriter` now writes each row as it is read.
@@ -188,3 +190,18 @@ One series each, of two rounds of three interfaces, with seed 48212 on JDK 25. T
 | After | 26.9 | 10.2-11.1 | 2.0 |
 
 f72c94a took 120 and 51 s for its first two queries on those cores, so it gives no comparison.
+
+## Every interface at c1a6b36
+
+Seconds, as medians of three runs on three nodes, with the method of [the comparison](../docs/comparison.md). The feed is the small homepage with
+`demand`, a parameter, `required` and, on a cluster, an idempotency key.
+
+| Interface | Homepage, 228 documents | Feed, 19 documents | Hub, 79,598 documents | 200,000 rows of one document |
+| --- | --- | --- | --- | --- |
+| Embedded | 3.4 | 2.5 | 8.1 | 0.7 |
+| Command | 3.8 | 3.1 | 8.2 | 2.1 |
+| Command with `--server` | 3.6 | 3.0 | 12.4 | 2.0 |
+| `/v1` | 3.1 | 2.4 | 11.7 | 0.7 |
+| `/sparql`, JSON | 3.1 | not run | 12.2 | 1.0 |
+| Java client | 3.1 | 2.4 | 12.2 | 0.7 |
+| TypeScript client | 3.3 | 2.6 | 11.9 | 1.3 |

@@ -79,3 +79,7 @@ reply above 1 MB, which is 45,000 ids or 250 node-hours of retention. Nothing wo
 | Raise the log client's `jute.maxbuffer` | Chosen. The server limits only requests, so no stored data or coordinator changes |
 
 `CoordinatorTest` lists 4 MB of names, which never succeeded before. Every node still reads the whole list each second; that load was not measured.
+
+## The coordinators' load
+
+It grows with nodes × retention: up to once a second, each of 60 nodes reads a list of 20 KB at the default retention, and of 750 KB at three hours.
