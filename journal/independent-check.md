@@ -211,3 +211,33 @@ That run accepted 832 of 1,979 queries, refused none as `busy`, and recovered on
 The likely cause is that each concurrent call between nodes needs its own connection, and that a timeout closes it.
 
 Not covered: the four further restarts of pairs that were planned, so two are weak evidence for the fix of the lost keys; deliberate overload, drains, retention, revalidation, client credentials and TLS toward pods.
+
+## At fafedd2
+
+The same check gained compressed, chunked, split and padded bodies with prefixes and relative IRIs, templates with two constants or a filter parameter, and an order by `xsd:dateTime`.
+Four nodes ran on six or eight cores of a busy machine. The verifier again reported all 33 injected violations.
+
+Of 24,928 accepted queries, 7,650 ran under kills, pauses of one or all nodes, a drain, an emptied disk, a lost quorum, and restarts of pairs and of all processes.
+Rows, offsets, labels, isolation, sharing, `demand`, `required`, keys and proofs were right. Eleven arrivals at one pod spanned at least 1,006 ms.
+600 forwarded streams beside 24 stalled and 600 aborted ones had equal rows and no gap above 0.5 s.
+The warm-up sent the pods no request and left no listener, file or counted query. A kill during it leaves its directory, which a start with `--warm-up 0s` does not delete.
+
+**Overload still degrades accepted queries,** in two cases.
+
+- Of three cold starts under keys and proofs, one on six cores had no `busy`, 601 responses with 503 and 45 silent calls. Queries for one document took up to 12.6 s. The others had neither.
+- For 15 s, 150 joins a second of a new template were offered. Each filters 343,000 solutions of one document and takes 0.6-0.9 s alone. Most of the accepted ones arrived in the first 4 s.
+
+| Version, three alternating runs | Joins accepted | Median duration of those of the first 10 s | Silent calls |
+| --- | --- | --- | --- |
+| 72c6b3f | 299, 468, 247 | 50, 93, 47 s | 228, 1,537, 536 |
+| fafedd2 | 447, 590, 448 | 88, 98, 59 s | 0, 20, 0 |
+
+| Test changed since 72c6b3f | Strictness |
+| --- | --- |
+| `BatchingTest` | Weaker, as the behavior is: a response may wait 34 ms instead of 10 |
+| `WarmUpTest` | Rewritten with more assertions, and a timeout of 120 s instead of 60 |
+| `LateRenewalTest` | Covers outdated views again: a delay of 600 ms removes no node, and one of 800 ms may |
+| `VirtualNetwork`, `ShutdownTest` | Set the former default of `--warm-up=8s`, so their timing is unchanged |
+| The simulation, `QueryRoutingTest`, `ResponseLimitTest`, `PodLocatorTest` | More cases or assertions |
+
+No fault test's limit, workload or seed changed.
