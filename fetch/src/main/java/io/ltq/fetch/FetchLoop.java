@@ -39,7 +39,7 @@ final class FetchLoop implements SchedulerHost {
     private static final double MIN_BACKGROUND_SHARE = 0.05;
 
     /** Only the end of a query waits for its background requests, and it may be several times as late as its rows. */
-    private static final int BACKGROUND_DELAY_DIVISOR = 10;
+    private static final int BACKGROUND_DELAY_DIVISOR = 5;
 
     final FetchCounters counters = new FetchCounters();
     final PodScheduler scheduler;
