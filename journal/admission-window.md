@@ -43,3 +43,7 @@ A factor without memory oscillated: in `ClusterAdmissionTest` a saturated owner'
 ## Open: a cold cluster under `demand`
 A new template is assumed to need 10,000 documents. When the first `demand` homepages end, after five seconds, the estimate falls to 1,050, although each of their documents costs about 2.5 times as much.
 Fifteen cold nodes then accepted everything for two seconds, and those queries took up to 9.7 times their floor at p99. Work should be counted in CPU time per template, or the estimate fall gradually.
+
+## The weight of the background backlog
+Counting a tenth of its age instead of a fifth let 60 nodes serve 392 of 400 homepages a second for ten minutes, at p99 ratios of 1.61, 1.64 and 1.83 (e4a1322). But offered 800, they swung between
+323 and 438 a second, at 2.33 and 2.26 for the first result and the rows. The weight is a fifth again.

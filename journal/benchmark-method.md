@@ -80,3 +80,8 @@ run verified. It is one bound for all machines, because a manifest does not say 
 Splitting both strings at the separator and sorting would accept `a c b` for the operands `a` and `b c`. The reference evaluation
 therefore records each group's operands, and the comparison searches for an order of them that gives the engine's string. SolidBench's
 complex 1 and 12 verify with it for all four persons.
+
+## Overlapping loads
+A generator resets the simulator's report when its process starts. To save time, the generators of each next load on 60 machines were started five seconds before the last one ended (e4a1322).
+That erased the pods' records of three runs, which were still `VERIFIED`: one on 5,951 requests instead of over a billion. Their simulator pauses were lost too, so they were repeated.
+The verifier should compare the report with the sampled request counters, and does not yet.

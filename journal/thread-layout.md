@@ -74,4 +74,4 @@ The fourth row is as good as the third, but one query's long step would then del
 ## Background requests wait for a punctual tick
 A late tick used to give background requests a fifth of its time. They are now accepted only until 10 ms after the tick was due, and for at least a twentieth of the time. In the first run above,
 that took the network loops' delay from 6.4 / 62 ms before and 4.5 / 39 after to 3.6 / 33 between. A limit of 5 ms gave 2.8 / 28 but longer backlogs and refusals; a simulator stalled in that interval too.
-No effect on the queries' p99 could be told from the noise. The same load now makes a longer backlog, so admission counts a tenth of its age instead of a fifth.
+No effect on the queries' p99 could be told from the noise.
