@@ -241,3 +241,5 @@ The warm-up sent the pods no request and left no listener, file or counted query
 | The simulation, `QueryRoutingTest`, `ResponseLimitTest`, `PodLocatorTest` | More cases or assertions |
 
 No fault test's limit, workload or seed changed.
+
+Not covered: separate machines, partitions, power loss, retention, revalidation, client credentials and TLS toward pods.
