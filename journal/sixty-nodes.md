@@ -132,3 +132,7 @@ So the machines decide more than any change so far. Settings varied within these
 
 In the two scored runs, 2.7% of the first results were late, where the bound allows 1%. The share was 6-8% when the receiving node was collecting, and 11-14% when it had lost 1.5 cores.
 It was 11% for floors of 150-300 ms, and under 1% above 600 ms.
+
+## Faults at earlier commits
+A kill added 4.4 s at p99 (96c32bf, 250 a second). At e3353e2 a pause added 5.5 s and an election 7.8 s, and a node on two cores left 253 of 385 homepages a second. Offered 800, it served 385 at 1.61, 1.58 and 1.54.
+At e4a1322 the three faults added 4.8, 4.9 and 3.1 s, in a run [without pod records](benchmark-method.md#overlapping-loads).
