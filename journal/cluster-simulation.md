@@ -83,3 +83,7 @@ extends the deadline, whichever thread runs first.
 ## Delays under an outdated view
 A rejected renewal doubles a node's silence. `LateRenewalTest` now changes the view just as each delay begins: 600 ms removes nobody, and 800 ms at most the
 delayed node, which returns. An additional heartbeat beside each slow renewal would avoid that removal, but double the writes while the coordinators are slow.
+
+## A body lost in a route change
+After unrelated changes of timing, route changes with seeds 19 and 24 listed working pods as `timeout`. The heads of their HTTP/1.1 responses had arrived just before the loss, and a keepalive probe
+succeeded before the server repeated the body. The node kept its lease, so it saw no outage of its own. A response that has begun is now also requested again if TCP has meanwhile given up on another connection to its origin.

@@ -42,6 +42,8 @@ abstract class SentRequest implements Exchange.Handle {
     /** Returns whether the server is not allowed to send, which is no part of its timeout. */
     abstract boolean isBlocked();
 
+    abstract boolean hasHead();
+
     @Override
     public final boolean isReceived() {
         return ended;
@@ -82,7 +84,11 @@ abstract class SentRequest implements Exchange.Handle {
     /** A server retransmits a response long after an outage. Only its process's next bytes, which wait behind it, show that it has. */
     @Override
     public final boolean mayHaveLostResponse() {
-        return connection.getEvidence().getDeliveredUntilNanos(this) < connection.client.lastOwnOutageNanos;
+        long deliveredUntilNanos = connection.getEvidence().getDeliveredUntilNanos(this);
+        // A pod that has begun its response is not stalled, so a failure of the origin's path explains the missing
+        // rest.
+        return deliveredUntilNanos < connection.client.lastOwnOutageNanos
+                || (hasHead() && deliveredUntilNanos < connection.pool.evidence.lastPathFailureNanos);
     }
 
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */

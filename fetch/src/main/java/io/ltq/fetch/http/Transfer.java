@@ -42,6 +42,7 @@ final class Transfer extends SentRequest {
         this.streamId = streamId;
     }
 
+    @Override
     boolean hasHead() {
         return head != null;
     }
