@@ -76,11 +76,7 @@ class BatchingTest {
         }
 
         scheduler.advanceMillis(2_100 - scheduler.getElapsedMillis());
-        Set<Long> readCounts = new HashSet<>();
-        for (int millis = 0; millis < 400; millis++) {
-            readCounts.add(simulation.getEngine().getStatistics().getDocumentsRead());
-            scheduler.advanceMillis(1);
-        }
+        Set<Long> readCounts = sampleReadCounts(400);
 
         assertThat(readCounts).hasSizeBetween(12, 13);
     }
@@ -113,11 +109,7 @@ class BatchingTest {
                 log);
         scheduler.advanceMillis(3_000 - scheduler.getElapsedMillis());
 
-        Set<Long> readCounts = new HashSet<>();
-        for (int millis = 0; millis < 400; millis++) {
-            readCounts.add(simulation.getEngine().getStatistics().getDocumentsRead());
-            scheduler.advanceMillis(1);
-        }
+        Set<Long> readCounts = sampleReadCounts(400);
 
         assertThat(readCounts).hasSizeBetween(4, 6);
         assertThat(Simulation.summarizeManifest(simulation.finishQuery(query)))
@@ -192,5 +184,15 @@ class BatchingTest {
 
     private static String repeatTemplate(String template, int count) {
         return IntStream.range(0, count).mapToObj(template::formatted).collect(Collectors.joining());
+    }
+
+    /** Advances the clock by {@code durationMillis}, and returns the distinct counts of documents read meanwhile. */
+    private Set<Long> sampleReadCounts(int durationMillis) {
+        Set<Long> readCounts = new HashSet<>();
+        for (int millis = 0; millis < durationMillis; millis++) {
+            readCounts.add(simulation.getEngine().getStatistics().getDocumentsRead());
+            scheduler.advanceMillis(1);
+        }
+        return readCounts;
     }
 }
