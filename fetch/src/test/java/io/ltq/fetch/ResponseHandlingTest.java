@@ -2,6 +2,7 @@ package io.ltq.fetch;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.PodCredential;
@@ -15,7 +16,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2FrameCodec;
+import io.netty.handler.codec.http2.Http2Stream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,10 +30,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseHandlingTest extends LoopbackFixture {
     @ParameterizedTest
@@ -264,6 +272,54 @@ class ResponseHandlingTest extends LoopbackFixture {
         assertThat(server.calls)
                 .extracting(call -> call.headers().get("if-none-match"))
                 .containsExactly(null, null, "\"same\"");
+    }
+
+    /** nghttp2, and so Apache and Node.js, send the empty last frame only while the stream has window. */
+    @ParameterizedTest
+    @ValueSource(ints = {131_071, 131_072, 131_073, 1_000_000})
+    void leavesWindowForEndOfStreamAfterDeclaredLength(int byteCount) {
+        TestServer server = startServer(Protocol.HTTP_2, call -> {
+            call.context().write(TestServer.Call.createHead(200, byteCount));
+            call.context()
+                    .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[byteCount])))
+                    .addListener(written -> endStreamWhenWindowIsOpen(call));
+        });
+
+        assertThat(getBodyText(fetchDocument(server.getOrigin() + "/a/doc"))).hasSize(byteCount);
+    }
+
+    private static void endStreamWhenWindowIsOpen(TestServer.Call call) {
+        Http2Connection connection =
+                call.getConnection().pipeline().get(Http2FrameCodec.class).connection();
+        Http2Stream stream = connection.stream(call.getStreamId());
+        if (stream != null && connection.remote().flowController().windowSize(stream) > 0) {
+            call.context().writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+        } else if (stream != null) {
+            call.context().executor().schedule(() -> endStreamWhenWindowIsOpen(call), 10, MILLISECONDS);
+        }
+    }
+
+    @Test
+    void readsGzipMembersOnlyIfAllAreIntact() throws IOException {
+        byte[] member = compressBody(TestServer.TURTLE.getBytes(UTF_8));
+        byte[] intact = ArrayUtils.addAll(member, member);
+        byte[] corrupt = intact.clone();
+        corrupt[member.length] ^= 1;
+        List<byte[]> bodies = List.of(
+                intact, corrupt, Arrays.copyOf(intact, member.length + 1), Arrays.copyOf(intact, member.length + 14));
+        String origin = startServer(
+                        Protocol.HTTP_1,
+                        call -> call.sendResponse(
+                                200,
+                                bodies.get(Integer.parseInt(call.path().substring(3))),
+                                "content-encoding",
+                                "gzip"))
+                .getOrigin();
+
+        List<FetchResult> results = fetchDocuments(createUrls(bodies.size(), index -> origin + "/a/" + index), null);
+
+        assertThat(getBodyText(results.get(0))).isEqualTo(TestServer.TURTLE.repeat(2));
+        results.stream().skip(1).forEach(result -> assertMissed(result, Reason.HTTP_ERROR, "gzip"));
     }
 
     private static byte[] compressBody(byte[] body) throws IOException {

@@ -84,7 +84,7 @@ public final class ResponseInterpreter {
                 new Metadata(
                         head.getStatus(),
                         addContextLinks(getContentType(head), request.url(), head),
-                        head.getField(Field.ETAG),
+                        Validators.findEntityTag(request.url(), head),
                         CacheDirectives.Fields.of(head),
                         request.sentAtNanos()));
     }

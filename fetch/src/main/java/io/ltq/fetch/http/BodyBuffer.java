@@ -62,6 +62,11 @@ final class BodyBuffer {
         return windowBytes < getMaxLength() && (contentLength >= 0 || length > windowBytes / 2);
     }
 
+    /** Returns whether the window ends exactly where the declared length does. */
+    boolean isWindowExact() {
+        return windowBytes == contentLength;
+    }
+
     /** Returns whether the server has sent all that it may, and has more. */
     boolean isBlocked() {
         return length >= windowBytes && needsLargerWindow();

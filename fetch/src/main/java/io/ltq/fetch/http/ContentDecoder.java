@@ -3,7 +3,7 @@ package io.ltq.fetch.http;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Removes a body's content coding within a size limit. */
@@ -15,9 +15,15 @@ final class ContentDecoder {
 
     static Result decodeContent(byte[] bytes, @Nullable String encoding, int maxBytes) {
         byte[] decoded = bytes;
-        if (encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity")) {
+        boolean isEncoded = encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity");
+        // Empty members take time and yield nothing, so the limit applies to the input too.
+        if (isEncoded && bytes.length <= maxBytes) {
             // Requests accept gzip only, and any other coding fails the check of its magic number.
-            try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+            // The JDK's decoder would take a damaged header of a later member for the end of the body.
+            try (InputStream input = GzipCompressorInputStream.builder()
+                    .setInputStream(new ByteArrayInputStream(bytes))
+                    .setDecompressConcatenated(true)
+                    .get()) {
                 decoded = input.readNBytes(maxBytes + 1);
             } catch (IOException e) {
                 return new Result(

@@ -2,8 +2,11 @@ package io.ltq.fetch.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +20,10 @@ public final class ResponseHead {
         CONTENT_ENCODING,
         CONTENT_LENGTH,
         CONTENT_TYPE,
+        DATE,
         DPOP_NONCE,
         ETAG,
+        LAST_MODIFIED,
         LINK,
         LOCATION,
         RETRY_AFTER,
@@ -64,7 +69,7 @@ public final class ResponseHead {
 
         /** Returns whether a server sends few distinct values. */
         boolean isRepetitive() {
-            return this != CONTENT_LENGTH && this != ETAG && this != LINK && this != LOCATION;
+            return this != CONTENT_LENGTH && this != ETAG && this != LAST_MODIFIED && this != LINK && this != LOCATION;
         }
     }
 
@@ -113,6 +118,13 @@ public final class ResponseHead {
     /** Returns a field's value as a non-negative integer, at most {@link Integer#MAX_VALUE}; -1 if it is not one. */
     public int getNumber(Field field) {
         return parseNumber(getField(field));
+    }
+
+    /** Returns a field's value as a time; null if it is not an HTTP date. */
+    public @Nullable Instant getTime(Field field) {
+        String value = getField(field);
+        Date date = value == null ? null : DateFormatter.parseHttpDate(value);
+        return date == null ? null : date.toInstant();
     }
 
     /** Parses as {@link #getNumber} does. */

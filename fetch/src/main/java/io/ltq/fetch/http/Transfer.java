@@ -36,6 +36,7 @@ final class Transfer extends SentRequest {
     private @Nullable Body borrowedBody;
     private int contentLength = -1;
     private long receivedBytes;
+    private boolean hasSpareWindowByte;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
         super(exchange, connection);
@@ -68,6 +69,7 @@ final class Transfer extends SentRequest {
             contentLength = declaredLength;
             buffer = new BodyBuffer(resources, exchange.getUser(), contentLength);
             extendWindowIfNeeded(buffer);
+            announceWindow(0);
         }
     }
 
@@ -247,9 +249,12 @@ final class Transfer extends SentRequest {
         connection.client.largeTransfers.deferredRetries.addRetry(this, overdrawn);
     }
 
+    /** Adds one byte to a window that the body would exhaust: nghttp2 does not end a stream that has no window left. */
     private void announceWindow(int increment) {
-        if (increment > 0) {
-            connection.extendWindow(this, increment);
+        boolean needsSpareByte = !hasSpareWindowByte && buffer != null && buffer.isWindowExact();
+        hasSpareWindowByte |= needsSpareByte;
+        if (increment > 0 || needsSpareByte) {
+            connection.extendWindow(this, increment + (needsSpareByte ? 1 : 0));
         }
     }
 

@@ -107,6 +107,30 @@ class SharingTest {
                 .isEqualTo(maxAgeSeconds > 0);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "/pod/posts/|link|''|false",
+                "/pod/posts/?page=2|link|''|false",
+                "/pod/posts|link|<http://www.w3.org/ns/ldp#BasicContainer>; rel=type|false",
+                "/pod/doc|link|<http://www.w3.org/ns/ldp#Resource>; rel=type|true",
+                "/pod/doc|last-modified|Thu, 01 Jan 1970 00:01:00 GMT|false",
+                "/pod/doc|last-modified|Thu, 01 Jan 1970 00:00:59 GMT|false",
+                "/pod/doc|last-modified|Thu, 01 Jan 1970 00:00:58 GMT|true"
+            })
+    void revalidatesNeitherContainerNorDocumentReadRightAfterItsEdit(
+            String path, String fieldName, String fieldValue, boolean expectedConditional) {
+        pods.responder = arrival ->
+                Reply.of(200, 10, "etag", "\"same\"", "date", "Thu, 01 Jan 1970 00:01:00 GMT", fieldName, fieldValue);
+        pods.fetchDocument("alice", path);
+        pods.fetchDocument("alice", path);
+
+        assertThat(pods.arrivals)
+                .extracting(SimulatedPods.Arrival::isConditional)
+                .containsExactly(false, expectedConditional);
+    }
+
     @Test
     void doesNotServeRevalidatedBodyToConcurrentQueryWithMaxAgeZero() {
         pods.responder = arrival ->

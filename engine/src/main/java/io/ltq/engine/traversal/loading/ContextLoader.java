@@ -78,7 +78,10 @@ final class ContextLoader {
 
     void acceptResult(int requestId, FetchResult result) {
         ContextRequest request = requests.get(-requestId - 1);
-        if (result instanceof FetchResult.Fetched fetched) {
+        if (result instanceof FetchResult.Fetched fetched && fetched.isAnonymousCopy()) {
+            // It may define other terms than the user's own version, and no manifest entry would show that.
+            request.failure().complete(Optional.of(Reason.POD_RATE_LIMIT.getWireName()));
+        } else if (result instanceof FetchResult.Fetched fetched) {
             request.failure().complete(storeContext(request, fetched.body()));
         } else if (result instanceof FetchResult.Redirected redirect
                 && request.redirectCount() < DocumentTable.MAX_REDIRECTS) {

@@ -15,7 +15,6 @@ import io.ltq.engine.spi.Representation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,6 @@ final class Requester {
 
     private static final int NOT_ACCEPTABLE_STATUS = 406;
     private static final int SERVER_ERROR_STATUS = 500;
-    private static final Pattern CONVERTED_FILE = Pattern.compile("\\.(x?html?|n3)$");
 
     private final TermDictionary dictionary;
     private final FetchContext fetchContext;
@@ -193,11 +191,14 @@ final class Requester {
         }
     }
 
-    /** Node Solid Server answers 500 for a page that it cannot convert, such as an empty one. */
+    /**
+     * Node Solid Server answers 500 for a file that it cannot convert. Only Notation3 has its triples without that conversion; an
+     * unconverted page would pass for {@code not_rdf}.
+     */
     private boolean isNegotiationFailure(int documentIndex, int httpStatus) {
         return httpStatus == NOT_ACCEPTABLE_STATUS
                 || (httpStatus == SERVER_ERROR_STATUS
-                        && CONVERTED_FILE.matcher(decodeUrl(documentIndex)).find());
+                        && decodeUrl(documentIndex).endsWith(".n3"));
     }
 
     private void repeatRequest(int requestId) {

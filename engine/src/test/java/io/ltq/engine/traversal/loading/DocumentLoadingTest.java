@@ -85,14 +85,24 @@ class DocumentLoadingTest {
     }
 
     @Test
-    void asksForPageThatTheServerFailedToConvert() {
-        web.putTurtle("a", "<a> :p <page.html>, <other> .");
+    void keepsServerErrorUnlessUnconvertedFileIsRdf() {
+        web.putTurtle("a", "<a> :p <page.html>, <other>, <rules.n3> .");
+        web.putResponse("rules.n3#any", SimulatedWeb.createResponse("text/n3", "<> <urn:ex:name> 'N' ."));
         web.setGenerator(path -> path.endsWith("#any")
                 ? new FetchResult.NotRdf("text/html")
                 : new FetchResult.Missed(Reason.HTTP_ERROR, 500));
 
         assertThat(Simulation.summarizeManifest(runQuery()))
-                .isEqualTo(Map.of("a", "read", "page.html", "not_rdf", "other", "http_error"));
+                .isEqualTo(Map.of("a", "read", "page.html", "http_error", "other", "http_error", "rules.n3", "read"));
+    }
+
+    @Test
+    void failsDocumentWhoseContextIsAnonymousCopy() {
+        linkMembers(1);
+        web.putResponse("0", createJsonLd("{'@context': 'terms', '@id': '', 'name': 'N'}"));
+        web.putResponse("terms#context", ((FetchResult.Fetched) createJsonLd("{'@context': {}}")).asAnonymousCopy());
+
+        assertThat(getDetails(runQuery()).get("0")).endsWith("terms: pod_rate_limit");
     }
 
     @Test
