@@ -33,6 +33,14 @@ class IdempotencyTest {
     private final String key = UUID.randomUUID().toString();
 
     @Test
+    void replaysQueryOfDrainingNode() {
+        String location = getLocation(runQuery(client));
+        nodes.get(0).readiness().startDraining();
+
+        assertThat(getLocation(runQuery(nodes.get(1).client()))).isEqualTo(location);
+    }
+
+    @Test
     void replaysEndedQueryOnEveryNodeWithoutFetching() {
         Reply first = runQuery(client);
 

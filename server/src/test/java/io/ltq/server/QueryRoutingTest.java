@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,40 @@ class QueryRoutingTest {
 
     private final TestNode executor = cluster.startNode();
     private final TestNode peer = cluster.startNode();
+
+    @Test
+    void takesOverAQueryThatAnUnreadyMemberAbandoned() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        executor.readiness().startDraining();
+        executor.service().abandonQueries("test");
+        await().until(() -> executor.localQueries().listRunningQueries().isEmpty());
+        cluster.pods.releaseHeldDocument();
+
+        assertLastRowAndEnd(peer.client().get(stream.path() + "/results?offset=3"));
+    }
+
+    @Test
+    void leavesARunningQueryOnAnUnreadyMember() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        executor.readiness().startDraining();
+
+        peer.client().resumeQuery(stream.path()).awaitEvent("row");
+
+        assertThat(cluster.getClaimCount(stream.getQueryId())).isZero();
+    }
+
+    @Test
+    @Timeout(60)
+    void answersUnavailableWhileTheLogDoesNotRespond() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        CompletableFuture<Reply> resume;
+        synchronized (cluster.getStoredLog(stream.getQueryId())) {
+            resume = resumeAsync(peer, stream);
+            await().atMost(Duration.ofSeconds(30)).until(resume::isDone);
+        }
+
+        resume.join().assertProblem(ErrorCode.UNAVAILABLE, "retry");
+    }
 
     @Test
     void forwardsCallsToTheLiveExecutor() {

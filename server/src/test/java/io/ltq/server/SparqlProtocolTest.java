@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.server.ApiClient.Reply;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -71,6 +74,29 @@ class SparqlProtocolTest {
             assertThat(execution.construct().stream()
                             .map(triple -> triple.getObject().getLiteralValue()))
                     .containsExactlyInAnyOrder(1, 2, 3);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT *,text/csv",
+        "SELECT *,application/sparql-results+xml",
+        "CONSTRUCT { ?value ?value ?value . [] <urn:p> ?value },text/turtle",
+        "CONSTRUCT { [] <urn:p> ?value },application/ld+json"
+    })
+    void announcesTheLengthOfALargeResultOverHttp10(String form, String mediaType) throws IOException {
+        String path = formatPath(form + PATTERN.replace("3>", "20000>"));
+        URI server = URI.create(CLIENT.baseUrl());
+        try (Socket socket = new Socket(server.getHost(), server.getPort())) {
+            socket.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.0\r\nHost: localhost\r\nAccept: " + mediaType + "\r\n\r\n")
+                            .getBytes(StandardCharsets.ISO_8859_1));
+            String response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+            int bodyIndex = response.indexOf("\r\n\r\n") + 4;
+
+            assertThat(response.length() - bodyIndex).isGreaterThan(100_000);
+            assertThat(response.substring(0, bodyIndex))
+                    .containsIgnoringCase("content-length: " + (response.length() - bodyIndex) + "\r\n");
         }
     }
 

@@ -159,6 +159,11 @@ final class TestCluster implements AutoCloseable {
         return Files.exists(keyDirectories.get(node.member()).resolve("members.json"));
     }
 
+    /** Every operation on the log waits for its monitor. */
+    InMemoryLogStore.StoredLog getStoredLog(String queryId) {
+        return logs.get(queryId);
+    }
+
     int getClaimCount(String queryId) {
         return logs.get(queryId).getWriter().generation();
     }

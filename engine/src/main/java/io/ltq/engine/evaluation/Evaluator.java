@@ -18,8 +18,13 @@ public interface Evaluator {
     /**
      * Declares, in offset order, a row that an earlier executor emitted. It is not emitted again, and it counts
      * toward ranks, DISTINCT and LIMIT.
+     *
+     * @return the index of the row among the rows so far
      */
-    void restoreRow(int[] terms, int[] sortKey);
+    int restoreRow(int[] terms, int[] sortKey);
+
+    /** Returns whether the documents so far have given every restored row again. */
+    boolean hasDerivedRestoredRows();
 
     /** Declares a document, even an empty one, as the named graph {@code urlTerm}. Indexes are small but sparse. */
     void addDocument(int documentIndex, int urlTerm);

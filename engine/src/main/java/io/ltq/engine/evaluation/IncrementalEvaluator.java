@@ -69,9 +69,14 @@ final class IncrementalEvaluator implements Evaluator {
     }
 
     @Override
-    public void restoreRow(int[] terms, int[] sortKey) {
+    public int restoreRow(int[] terms, int[] sortKey) {
         context.getBudget().startSlice(Integer.MAX_VALUE);
-        results.restoreRow(terms, sortKey);
+        return results.restoreRow(terms, sortKey);
+    }
+
+    @Override
+    public boolean hasDerivedRestoredRows() {
+        return results.hasDerivedRestoredRows();
     }
 
     @Override

@@ -53,6 +53,10 @@ final class ResultStream implements Revertible {
     private final int[] restoredRow;
     private int rowCount;
     private int checkpointRowCount;
+    /** The sum of {@link #restoredCounts}. */
+    private int underivedRowCount;
+
+    private int checkpointUnderivedRowCount;
     private @Nullable RankedList previewRows;
     private int previewRowLimit;
 
@@ -77,7 +81,7 @@ final class ResultStream implements Revertible {
         this.restoredRow = context.createRow();
     }
 
-    void restoreRow(int[] terms, int[] sortKey) {
+    int restoreRow(int[] terms, int[] sortKey) {
         for (int index = 0; index < resultSlots.length; index++) {
             restoredRow[resultSlots[index]] = terms[index];
         }
@@ -85,12 +89,18 @@ final class ResultStream implements Revertible {
             restoredRow[hiddenKeySlots[index]] = sortKey[index];
         }
         restoredCounts.incrementValue(restoredRows.internRow(restoredRow));
-        recordRow(restoredRow);
+        underivedRowCount++;
+        return recordRow(restoredRow);
+    }
+
+    boolean hasDerivedRestoredRows() {
+        return underivedRowCount == 0;
     }
 
     /** Returns whether the stream, or the current preview, needs no more rows. */
     boolean isFull() {
-        return rowCount >= rowLimit || (previewRows != null && !isRanked && rowCount >= previewRowLimit);
+        return (rowCount >= rowLimit && hasDerivedRestoredRows())
+                || (previewRows != null && !isRanked && rowCount >= previewRowLimit);
     }
 
     void addRow(int[] row) {
@@ -98,6 +108,9 @@ final class ResultStream implements Revertible {
             if (!context.isClosed()) {
                 unreportedSupport = context.getSupports().mergeSupports(unreportedSupport, row[SUPPORT_SLOT]);
             }
+            return;
+        }
+        if (rowCount >= rowLimit) {
             return;
         }
         if (previewRows != null) {
@@ -134,11 +147,13 @@ final class ResultStream implements Revertible {
     @Override
     public void saveCheckpoint() {
         checkpointRowCount = rowCount;
+        checkpointUnderivedRowCount = underivedRowCount;
     }
 
     @Override
     public void restoreCheckpoint() {
         rowCount = checkpointRowCount;
+        underivedRowCount = checkpointUnderivedRowCount;
         previewRows = null;
     }
 
@@ -163,6 +178,7 @@ final class ResultStream implements Revertible {
             return false;
         }
         restoredCounts.setValue(index, restoredCounts.getValue(index) - 1);
+        underivedRowCount--;
         return true;
     }
 

@@ -146,7 +146,7 @@ public final class QueryEngine {
     }
 
     private CompletableFuture<QueryHandle> continueQuery(LoggedQuery logged, @Nullable Caller caller, QueryLog log) {
-        if (caller != null && !Objects.equals(caller.user(), logged.header().user())) {
+        if (caller != null && !logged.header().isOwnedBy(caller.user())) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
         if (logged.ending() != null) {

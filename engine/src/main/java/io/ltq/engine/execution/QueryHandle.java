@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  * reader needs no queue. Nothing is visible here before it is in the log, previews and progress aside.
  */
 public interface QueryHandle {
-    /** Returns the {@link Caller#user} to whom the query belongs, or null if its id alone grants access. */
-    @Nullable
-    String getUser();
+    /** Returns whether the query belongs to the {@link Caller#user} {@code owner}, which is null for an anonymous call. */
+    boolean isOwnedBy(@Nullable String owner);
 
     /** Returns the request without its credential. */
     QueryRequest getRequest();

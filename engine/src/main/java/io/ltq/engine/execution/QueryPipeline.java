@@ -1,8 +1,11 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.ErrorCode;
 import io.ltq.api.IncompletePattern;
+import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
@@ -16,6 +19,7 @@ import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -34,6 +38,9 @@ final class QueryPipeline {
     private static final long MAX_ORDINARY_STEPS = 64L * STEPS_PER_ROUND;
 
     private static final long MAX_ORDINARY_STEPS_PER_URL = 1024;
+
+    private static final String OUTDATED_LOG_HINT = "An earlier release started this query, and its log may lack links "
+            + "that this release's rule follows. Submit the query again for a complete answer.";
 
     private enum Phase {
         /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
@@ -59,6 +66,9 @@ final class QueryPipeline {
     private final ManifestWriter manifest;
     private final EvaluationDeadline evaluationDeadline;
     private final EvaluationDeadline guardDeadline;
+    /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
+    private final boolean isLogOutdated;
+
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
@@ -77,7 +87,8 @@ final class QueryPipeline {
         PreparedQuery query = context.query();
         evaluator =
                 query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
-        logged.rows().forEach(row -> evaluator.restoreRow(row.terms(), row.sortKey()));
+        isLogOutdated = logged.isOutdated();
+        logged.rows().forEach(row -> requireLoggedRows(evaluator.restoreRow(row.terms(), row.sortKey()) == row.rank()));
         TraversalPlan plan = new TraversalPlan(
                 query.getRule(),
                 query.getRequest().maxDocuments(),
@@ -147,6 +158,9 @@ final class QueryPipeline {
         if (context.committer().isCommitting()) {
             return true;
         }
+        if (phase == Phase.RESTORING && !hasWork() && isLogOutdated) {
+            traversal.addUnrestoredDocuments();
+        }
         if (phase == Phase.RESTORING && !hasWork()) {
             startTraversal();
         }
@@ -192,7 +206,10 @@ final class QueryPipeline {
     QueryEnding buildEnding(long nowMillis) {
         DocumentTable documents = traversal.getDocuments();
         ExecutionSnapshot snapshot = takeSnapshot();
-        boolean isComplete = documents.isComplete();
+        requireLoggedRows(evaluator.hasDerivedRestoredRows());
+        boolean mayLackLinks =
+                isLogOutdated && context.query().getReachability().rule() != Reachability.Rule.NONE;
+        boolean isComplete = documents.isComplete() && !mayLackLinks;
         int rowCount = context.state().getRows().getSize();
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
@@ -204,7 +221,9 @@ final class QueryPipeline {
                         .toList(),
                 evaluator.listUnmatchedPatterns(),
                 isComplete ? List.of() : listIncompletePatterns(),
-                new MissingRowHints(context.query(), documents).listHints(rowCount));
+                mayLackLinks
+                        ? List.of(OUTDATED_LOG_HINT)
+                        : new MissingRowHints(context.query(), documents).listHints(rowCount));
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
@@ -238,7 +257,7 @@ final class QueryPipeline {
     private void commitRequiredDocuments() {
         IntCollection documentIndexes = traversal.findRequiredDocuments();
         if (documentIndexes != null) {
-            context.committer().startRequiredCommit(documentIndexes, traversal);
+            context.committer().startRequiredCommit(isLogOutdated ? IntList.of() : documentIndexes, traversal);
         }
     }
 
@@ -267,10 +286,19 @@ final class QueryPipeline {
             hasFoundRow = true;
             timings.recordMilestone("first row");
         }
-        boolean isStreaming = phase != Phase.CLOSING && phase != Phase.FINISHED;
+        boolean isStreaming = !isLogOutdated && phase != Phase.CLOSING && phase != Phase.FINISHED;
         if (isStreaming && context.committer().mayStartCommit() && pacer.tryStartCommit()) {
             context.committer().startCommit(traversal);
             timings.finishActivity(QueryTimings.Activity.LOGGING);
+        }
+    }
+
+    /** Rows that were sent cannot be withdrawn, so the query fails if this release contradicts them. */
+    private void requireLoggedRows(boolean areReproduced) {
+        if (isLogOutdated && !areReproduced) {
+            throw new LtqException(
+                    ErrorCode.INTERNAL_ERROR,
+                    "an earlier release sent rows whose values or order this release corrects; submit the query again");
         }
     }
 

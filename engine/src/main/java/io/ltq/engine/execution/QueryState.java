@@ -121,8 +121,8 @@ final class QueryState implements QueryHandle {
     }
 
     @Override
-    public @Nullable String getUser() {
-        return header.user();
+    public boolean isOwnedBy(@Nullable String owner) {
+        return header.isOwnedBy(owner);
     }
 
     @Override

@@ -6,13 +6,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a query's log. All terms are ids in {@code dictionary}, which a resuming executor goes on using. */
+/**
+ * The content of a query's log. All terms are ids in {@code dictionary}, which a resuming executor goes on using.
+ *
+ * @param isOutdated whether an earlier release logged rows or pins, under rules that differ from this release's
+ */
 public record LoggedQuery(
         QueryHeader header,
         TermDictionary dictionary,
         RowSource rows,
         List<PinnedDocument> pinnedDocuments,
 
+        boolean isOutdated,
         @Nullable QueryEnding ending) {
     /** A row as the evaluator emitted it. */
     public record Row(int rank, int[] terms, int[] sortKey) {}
@@ -24,6 +29,6 @@ public record LoggedQuery(
 
     /** Returns the content of the log of a query that has just been accepted. */
     public static LoggedQuery ofHeader(QueryHeader header) {
-        return new LoggedQuery(header, new TermDictionary(), consumer -> {}, List.of(), null);
+        return new LoggedQuery(header, new TermDictionary(), consumer -> {}, List.of(), false, null);
     }
 }

@@ -27,6 +27,11 @@ public record QueryHeader(
         request = request.withoutCredential();
     }
 
+    /** Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. */
+    public boolean isOwnedBy(@Nullable String owner) {
+        return Objects.equals(user, owner) || (user == null && hasPodCredential);
+    }
+
     /** Counts the characters of the parts whose size the user controls. */
     public long countCharacters() {
         Stream<String> parameters = Stream.ofNullable(request.parameters())

@@ -23,6 +23,7 @@ public final class RecordReader {
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
+    private boolean isOutdated;
 
     private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer) {
         this.dictionary = dictionary;
@@ -46,7 +47,7 @@ public final class RecordReader {
         if (header == null) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
-        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, ending);
+        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, isOutdated, ending);
     }
 
     private void readRecord(byte[] record) {
@@ -60,12 +61,13 @@ public final class RecordReader {
         }
         OutcomeCodec outcomeCodec = new OutcomeCodec();
         while (input.hasRemaining()) {
-            readItem(input, outcomeCodec);
+            int tag = input.readUnsignedInt();
+            isOutdated |= version < RecordFormat.VERSION && (tag == RecordFormat.ROW || tag == RecordFormat.PIN);
+            readItem(tag, input, outcomeCodec);
         }
     }
 
-    private void readItem(ByteReader input, OutcomeCodec outcomeCodec) {
-        int tag = input.readUnsignedInt();
+    private void readItem(int tag, ByteReader input, OutcomeCodec outcomeCodec) {
         switch (tag) {
             case RecordFormat.REQUEST -> header = input.readJson(QueryHeader.class);
             case RecordFormat.RESUME -> input.readSigned();

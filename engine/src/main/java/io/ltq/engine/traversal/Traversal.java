@@ -207,6 +207,11 @@ public final class Traversal {
         return !pinnedByUrlTerm.isEmpty();
     }
 
+    /** Adds the pinned documents that only the rule of an earlier release reaches, since logged rows depend on them. */
+    public void addUnrestoredDocuments() {
+        pinnedByUrlTerm.keySet().intStream().sorted().forEach(documents::addRoot);
+    }
+
     /** Withdraws the open requests. The following steps mark every document without an outcome as skipped. */
     public void stopFetching(Reason reason) {
         if (stopOutcomes == null) {

@@ -10,11 +10,11 @@ import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Identity;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a query by its id: in this node's memory, else on the live node that writes its log, else in the log.
@@ -25,7 +25,11 @@ import java.util.function.Function;
  * the same reason a lookup waits for a query that is starting here, whose id an idempotency key may have revealed.
  */
 public final class QueryDirectory {
-    private record Lookup(String queryId, Identity identity, QueryIntent intent) {}
+    private record Lookup(
+            String queryId,
+            Identity identity,
+            QueryIntent intent,
+            @Nullable LogWriter releasingWriter) {}
 
     private final ClusterAccess cluster;
     private final LocalQueries localQueries;
@@ -46,10 +50,33 @@ public final class QueryDirectory {
      * future fails with {@code unavailable}, or with the same {@code query_not_found} for every cause.
      */
     public CompletableFuture<QueryLocation> locateQuery(String queryId, Identity identity, QueryIntent intent) {
-        Lookup lookup = new Lookup(queryId, identity, intent);
+        return runLookup(new Lookup(queryId, identity, intent, null), this::enqueueLogSearch);
+    }
+
+    /**
+     * Locates a query for a node that found this one to be its writer. If this node is not ready and does not have the
+     * query in memory, the future fails with a {@link QueryReleasedException}.
+     */
+    public CompletableFuture<QueryLocation> locateForwardedQuery(
+            String queryId, Identity identity, QueryIntent intent) {
+        return runLookup(
+                new Lookup(queryId, identity, intent, null),
+                lookup -> cluster.readiness().isReady()
+                        ? enqueueLogSearch(lookup)
+                        : CompletableFuture.failedFuture(new QueryReleasedException(queryId)));
+    }
+
+    /** Locates a query that {@code writer} has released, as if that process had left the cluster. */
+    public CompletableFuture<QueryLocation> locateReleasedQuery(
+            String queryId, Identity identity, QueryIntent intent, LogWriter writer) {
+        return runLookup(new Lookup(queryId, identity, intent, writer), this::enqueueLogSearch);
+    }
+
+    private CompletableFuture<QueryLocation> runLookup(
+            Lookup lookup, Function<Lookup, CompletableFuture<QueryLocation>> fallback) {
         return localQueries
-                .awaitStart(queryId)
-                .thenCompose(unused -> searchMemory(lookup, this::enqueueLogSearch))
+                .awaitStart(lookup.queryId())
+                .thenCompose(unused -> searchMemory(lookup, fallback))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) ? createNotFound() : failure));
     }
@@ -94,8 +121,8 @@ public final class QueryDirectory {
             Membership membership = cluster.membership();
             if (!isSameProcess(membership.getSelf(), writer)) {
                 for (Member member : membership.getMembers()) {
-                    if (isSameProcess(member, writer)) {
-                        return CompletableFuture.completedFuture(new QueryLocation.Remote(member));
+                    if (isSameProcess(member, writer) && !writer.equals(lookup.releasingWriter())) {
+                        return CompletableFuture.completedFuture(new QueryLocation.Remote(member, writer));
                     }
                 }
                 // Recovery fences the writer, which a node with an outdated member list must not do.
@@ -131,7 +158,7 @@ public final class QueryDirectory {
     }
 
     private static boolean isOwnedBy(QueryHandle query, Identity identity) {
-        return Objects.equals(query.getUser(), identity.owner());
+        return query.isOwnedBy(identity.owner());
     }
 
     private static LtqException createNotFound() {

@@ -1,6 +1,7 @@
 package io.ltq.server.directory;
 
 import io.ltq.cluster.Member;
+import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.engine.execution.QueryHandle;
 
 /** Where a call about a query is served. */
@@ -9,5 +10,5 @@ public sealed interface QueryLocation {
     record Local(QueryHandle query, String nodeId) implements QueryLocation {}
 
     /** On the live node that writes the query's log. */
-    record Remote(Member member) implements QueryLocation {}
+    record Remote(Member member, LogWriter writer) implements QueryLocation {}
 }

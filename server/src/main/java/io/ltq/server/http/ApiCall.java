@@ -22,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One request and its response. Confined to the event loop of its connection. */
@@ -196,12 +195,17 @@ public final class ApiCall {
     /** Returns whether the client still waits and the request arrived less than {@code timeout} ago. */
     public boolean mayRetry(Duration timeout) {
         // The node that forwarded a call retries it, because the query may have moved by then.
-        return !isForwarded() && isUnanswered() && System.nanoTime() - receivedAtNanos < timeout.toNanos();
+        return !isForwarded() && isUnanswered() && getAge().compareTo(timeout) < 0;
+    }
+
+    /** Returns the time since the request's arrival. */
+    public Duration getAge() {
+        return Duration.ofNanos(System.nanoTime() - receivedAtNanos);
     }
 
     /** The interval grows with the wait, because each attempt to locate a query calls the coordinators. */
     public Future<Void> awaitRetryInterval() {
-        long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos);
+        long waitMillis = getAge().toMillis();
         return context.owner()
                 .timer(Math.max(ClusterTimes.RETRY_INTERVAL.toMillis(), waitMillis / WAIT_PER_RETRY_INTERVAL));
     }

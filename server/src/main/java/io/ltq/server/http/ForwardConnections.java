@@ -18,6 +18,9 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,8 +98,14 @@ public final class ForwardConnections {
 
     private void openConnection(Member member, CompletableFuture<HttpClientConnection> result) {
         Runnable removal = () -> connections.remove(member, result);
-        Future<HttpClientConnection> connecting =
-                client.connect(new HttpConnectOptions().setHost(member.host()).setPort(member.forwardPort()));
+        // The JDK resolves the host, as it does for every other port. The certificate, not the authority, names a node.
+        Future<HttpClientConnection> connecting = vertx.executeBlocking(
+                        () -> InetAddress.getByName(member.host()), false)
+                .compose(address -> client.connect(new HttpConnectOptions()
+                        .setServer(
+                                SocketAddress.inetSocketAddress(new InetSocketAddress(address, member.forwardPort())))
+                        .setHost("localhost")
+                        .setPort(member.forwardPort())));
         limitWait(connecting)
                 .onSuccess(connection -> {
                     // Vert.x applies the option for this window only to pooled connections.

@@ -5,6 +5,7 @@ import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.server.directory.QueryReleasedException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -59,10 +60,12 @@ final class ForwardedCall {
 
     private void relayBody(HttpClientResponse upstream) {
         upstream.exceptionHandler(failure -> failAttempt("closed the connection"));
-        if (upstream.statusCode() == ErrorCode.UNAVAILABLE.getHttpStatus()
+        String releasedQueryId = upstream.getHeader(QueryReleasedException.HEADER);
+        if (releasedQueryId != null) {
+            completion.tryFail(new QueryReleasedException(releasedQueryId));
+        } else if (upstream.statusCode() == ErrorCode.UNAVAILABLE.getHttpStatus()
                 || upstream.statusCode() == ErrorCode.BUSY.getHttpStatus()) {
             failAttempt("cannot serve the call now");
-            return;
         }
         if (completion.future().isComplete()) {
             return;

@@ -3,6 +3,7 @@ package io.ltq.server.http;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.server.directory.Failures;
+import io.ltq.server.directory.QueryReleasedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -41,6 +42,9 @@ public final class Problems {
         if (response.headWritten() || response.closed()) {
             response.reset();
             return;
+        }
+        if (problem instanceof QueryReleasedException released) {
+            response.putHeader(QueryReleasedException.HEADER, released.getQueryId());
         }
         ErrorCode code = problem.getCode();
         if (code == ErrorCode.BUSY || code == ErrorCode.UNAVAILABLE) {

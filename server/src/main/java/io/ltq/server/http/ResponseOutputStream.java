@@ -3,9 +3,11 @@ package io.ltq.server.http;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +17,18 @@ import java.util.function.BooleanSupplier;
 /** Lets a library write a response body on a worker thread, which blocks while the client is not reading. */
 public final class ResponseOutputStream extends OutputStream {
     private final HttpServerResponse response;
+    private final OptionalLong contentLength;
     private final BooleanSupplier isThreadNeeded;
     private Buffer chunk = Buffer.buffer();
 
-    /** While {@code isThreadNeeded} by another response, a write times out after one second. */
-    public ResponseOutputStream(HttpServerResponse response, BooleanSupplier isThreadNeeded) {
+    /**
+     * While {@code isThreadNeeded} by another response, a write times out after one second.
+     *
+     * @param contentLength the size of the body, or empty for chunked encoding
+     */
+    public ResponseOutputStream(
+            HttpServerResponse response, OptionalLong contentLength, BooleanSupplier isThreadNeeded) {
+        this.contentLength = contentLength;
         this.response = response;
         this.isThreadNeeded = isThreadNeeded;
     }
@@ -46,7 +55,9 @@ public final class ResponseOutputStream extends OutputStream {
             return;
         }
         if (!response.headWritten()) {
-            response.setChunked(true);
+            contentLength.ifPresentOrElse(
+                    length -> response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(length)),
+                    () -> response.setChunked(true));
         }
         try {
             awaitWrite(response.write(chunk).toCompletionStage().toCompletableFuture());

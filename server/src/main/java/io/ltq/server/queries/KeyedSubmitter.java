@@ -93,12 +93,13 @@ final class KeyedSubmitter {
                     });
         }
 
-        /** A repetition is a resume, and so never gets {@code busy}. A key that may be one gets {@code unavailable}. */
+        /** A repetition is a resume, and so needs neither capacity nor a ready node. A key that may be one gets {@code unavailable}. */
         private Future<Void> handleRefusal(Throwable failure) {
             if (Failures.unwrapFailure(failure) instanceof KeyBoundException bound) {
                 return replayQuery(bound.queryId);
             }
-            if (!Failures.hasCode(failure, ErrorCode.BUSY)) {
+            boolean isUnready = Failures.hasCode(failure, ErrorCode.UNAVAILABLE) && !submitter.isReady();
+            if (!isUnready && !Failures.hasCode(failure, ErrorCode.BUSY)) {
                 return Future.failedFuture(failure);
             }
             return call.adaptFuture(keys.findQueryId(key, staleIds))

@@ -1,16 +1,21 @@
 package io.ltq.server.queries;
 
+import com.google.common.collect.Comparators;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
-import io.ltq.cluster.Member;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.server.auth.Identity;
 import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.directory.QueryReleasedException;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** Serves a call about an existing query here, or forwards it to the node that runs the query. Thread-safe. */
@@ -42,16 +47,46 @@ public final class QueryRouter {
             Identity owner,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
-        return call.adaptFuture(directory.locateQuery(queryId, owner, intent))
-                .compose(location -> location instanceof QueryLocation.Remote remote
-                        ? forwardCall(call, remote.member())
-                        : responder.apply((QueryLocation.Local) location));
+        CompletableFuture<QueryLocation> lookup = call.isForwarded()
+                ? directory.locateForwardedQuery(queryId, owner, intent)
+                : directory.locateQuery(queryId, owner, intent);
+        return awaitLookup(call, lookup).compose(location -> {
+            if (call.isForwarded() || !(location instanceof QueryLocation.Remote remote)) {
+                return responder.apply(requireLocal(location));
+            }
+            return forwarder
+                    .forwardCall(call, remote.member(), getAttemptTimeout(call))
+                    .recover(failure -> failure instanceof QueryReleasedException released
+                                    && released.getQueryId().equals(queryId)
+                            ? awaitLookup(call, directory.locateReleasedQuery(queryId, owner, intent, remote.writer()))
+                                    .map(QueryRouter::requireLocal)
+                                    .compose(responder)
+                            : Future.failedFuture(failure));
+        });
     }
 
-    private Future<Void> forwardCall(ApiCall call, Member writer) {
-        if (call.isForwarded()) {
-            throw new LtqException(ErrorCode.UNAVAILABLE, "the query has moved to node " + writer.nodeId());
+    /** A takeover goes on after the timeout, and the client's retry finds its result. */
+    private static Future<QueryLocation> awaitLookup(ApiCall call, CompletableFuture<QueryLocation> lookup) {
+        return call.adaptFuture(lookup)
+                .timeout(getAttemptTimeout(call).toNanos(), TimeUnit.NANOSECONDS)
+                .recover(failure -> Future.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new LtqException(
+                                        ErrorCode.UNAVAILABLE, "the query's log is not yet readable; retry on any node")
+                                : failure));
+    }
+
+    /** The minimum serves a call that has spent its time elsewhere, such as in the download of an issuer's keys. */
+    private static Duration getAttemptTimeout(ApiCall call) {
+        return Comparators.max(TAKEOVER_TIMEOUT.minus(call.getAge()), ClusterTimes.SIGNAL_LIFETIME);
+    }
+
+    private static QueryLocation.Local requireLocal(QueryLocation location) {
+        if (location instanceof QueryLocation.Remote remote) {
+            throw new LtqException(
+                    ErrorCode.UNAVAILABLE,
+                    "the query has moved to node " + remote.member().nodeId());
         }
-        return forwarder.forwardCall(call, writer, TAKEOVER_TIMEOUT);
+        return (QueryLocation.Local) location;
     }
 }

@@ -45,6 +45,10 @@ public final class QuerySubmitter {
         }
     }
 
+    boolean isReady() {
+        return readiness.isReady();
+    }
+
     /**
      * Submits {@code request}, which {@code call} carries.
      *

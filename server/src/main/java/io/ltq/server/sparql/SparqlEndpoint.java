@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import com.google.common.io.CountingOutputStream;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -19,9 +20,13 @@ import io.vertx.core.WorkerExecutor;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.Router;
+import java.io.OutputStream;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.jena.sys.JenaSystem;
 
 /**
@@ -102,18 +107,24 @@ public final class SparqlEndpoint {
                 .putHeader(HttpHeaders.CONTENT_TYPE, format.getContentType());
         call.chargeMemory(
                 ResultWriter.estimateMemory(query.getRetainedBytes(), query.getRowCount(), format.getLanguage()));
-        ResponseOutputStream output = new ResponseOutputStream(response, () -> writerCount.get() > MAX_WRITER_THREADS);
+        Consumer<OutputStream> body = output -> ResultWriter.writeResults(
+                query.getAccepted(),
+                status,
+                () -> QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
+                        .takeWhile(row -> !response.closed())
+                        .map(format::escapeRow),
+                format.getLanguage(),
+                output);
+        // HTTP/1.0 has no chunks, so only the length reveals a cut. A forwarded call's client may use HTTP/1.0 too.
+        boolean needsLength = call.isForwarded() || call.getRequest().version() == HttpVersion.HTTP_1_0;
         writerCount.incrementAndGet();
         return writers.executeBlocking(
                         () -> {
-                            ResultWriter.writeResults(
-                                    query.getAccepted(),
-                                    status,
-                                    () -> QueryViews.streamRows(query, 0, Integer.MAX_VALUE)
-                                            .takeWhile(row -> !response.closed())
-                                            .map(format::escapeRow),
-                                    format.getLanguage(),
-                                    output);
+                            ResponseOutputStream output = new ResponseOutputStream(
+                                    response,
+                                    needsLength ? OptionalLong.of(countBytes(body)) : OptionalLong.empty(),
+                                    () -> writerCount.get() > MAX_WRITER_THREADS);
+                            body.accept(output);
                             return output.getLastChunk();
                         },
                         false)
@@ -121,5 +132,11 @@ public final class SparqlEndpoint {
                 .compose(chunk -> response.closed()
                         ? Future.succeededFuture()
                         : response.end(chunk).otherwiseEmpty());
+    }
+
+    private static long countBytes(Consumer<OutputStream> body) {
+        CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        body.accept(counter);
+        return counter.getCount();
     }
 }

@@ -3,7 +3,9 @@ package io.ltq.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.net.InetAddresses;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
 import io.ltq.server.FakeMembership;
@@ -19,6 +21,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.net.NetworkInterface;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +58,20 @@ class ForwarderTest {
                 .actualPort();
         peer = new Member("peer", 1, "127.0.0.1", 0, port, "");
         forwarder = new Forwarder(vertx, new FakeMembership(peer, List.of(peer)), certificates);
+    }
+
+    @Test
+    void reachesAMemberThatAdvertisesAnIpv6Address() throws IOException {
+        assumeTrue(
+                NetworkInterface.getByInetAddress(InetAddresses.forString("::1")) != null, "the machine has no IPv6");
+        int port = vertx.createHttpServer(ForwardConnections.configureServer(new HttpServerOptions(), certificates))
+                .requestHandler(ForwarderTest::serveRequest)
+                .listen(0, "::1")
+                .await()
+                .actualPort();
+        peer = new Member("peer", 1, "::1", 0, port, "");
+
+        assertThat(postBody("/small").await()).hasToString("ok");
     }
 
     @Test

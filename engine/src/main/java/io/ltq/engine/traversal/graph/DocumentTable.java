@@ -56,6 +56,11 @@ public final class DocumentTable {
         return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, NO_VISIT);
     }
 
+    /** Adds the document at {@code urlTerm} without a supplier. */
+    public void addRoot(int urlTerm) {
+        addDocument(urlTerm, null, NO_VISIT);
+    }
+
     /** Returns whether the document of {@code seed}, after redirects, was read. */
     public boolean isSeedRead(String seed) {
         return addSeed(seed).followRedirects().isRead();
