@@ -38,7 +38,10 @@ public final class UrlHistory {
      */
     private static final int REUSE_LIFETIME_COUNT = 2;
 
-    private static final int SLOT_COUNT = 1 << 18;
+    private static final int MAX_SLOT_COUNT = 1 << 18;
+    /** The loops divide the URLs among them, so their tables take at most 16 MiB together on any machine. */
+    private static final int MAX_TOTAL_SLOT_COUNT = 1 << 20;
+
     private static final Visibility[] VISIBILITIES = Visibility.values();
 
     // The offsets of a slot's fields. Times are milliseconds modulo 2^32.
@@ -48,10 +51,14 @@ public final class UrlHistory {
     private static final int VISIBILITY_TIME = 3;
     private static final int SLOT_LENGTH = 4;
 
-    private final int[] slots = new int[SLOT_COUNT * SLOT_LENGTH];
+    private final int[] slots;
+    private final int slotMask;
     private final RunningClock clock;
 
-    public UrlHistory(RunningClock clock) {
+    public UrlHistory(RunningClock clock, int loopCount) {
+        int slotCount = Math.min(MAX_SLOT_COUNT, Integer.highestOneBit(MAX_TOTAL_SLOT_COUNT / loopCount));
+        slots = new int[slotCount * SLOT_LENGTH];
+        slotMask = slotCount - 1;
         this.clock = clock;
     }
 
@@ -126,7 +133,7 @@ public final class UrlHistory {
         return (int) (clock.getNanos() / 1_000_000);
     }
 
-    private static int getSlot(DocumentUrl url) {
-        return (HashCommon.mix(url.hashCode()) & (SLOT_COUNT - 1)) * SLOT_LENGTH;
+    private int getSlot(DocumentUrl url) {
+        return (HashCommon.mix(url.hashCode()) & slotMask) * SLOT_LENGTH;
     }
 }

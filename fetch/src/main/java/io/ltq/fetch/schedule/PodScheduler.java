@@ -62,7 +62,8 @@ public final class PodScheduler {
         permits = new PermitSource(authority, clock);
         outcomes = new WaiterOutcomes(host, clock, counters);
         refresher = new CacheRefresher(host, clock, counters, demand);
-        coalescer = new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache);
+        coalescer =
+                new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache, cacheBudget.getCacheCount());
         discovery = new StorageDiscovery(host, clock, pods, outcomes);
         pauses = new PauseKeeper(clock, wheel, outcomes);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);

@@ -48,14 +48,15 @@ final class RequestCoalescer {
             DemandMeter demand,
             WaiterOutcomes outcomes,
             CacheRefresher refresher,
-            ResponseCache cache) {
+            ResponseCache cache,
+            int loopCount) {
         this.clock = clock;
         this.counters = counters;
         this.demand = demand;
         this.outcomes = outcomes;
         this.refresher = refresher;
         this.cache = cache;
-        history = new UrlHistory(clock);
+        history = new UrlHistory(clock, loopCount);
     }
 
     void prefetchHistory(DocumentUrl url, Prefetcher prefetcher) {
