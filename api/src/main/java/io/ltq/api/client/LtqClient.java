@@ -1,6 +1,8 @@
 package io.ltq.api.client;
 
+import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
+import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
 import io.ltq.api.Outcome;
 import io.ltq.api.PodCredential;
@@ -22,7 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +120,7 @@ public final class LtqClient {
     /** Resumes a query that was submitted with a {@code podCredential}, which the cluster does not store. */
     public QueryStream resumeQuery(String id, int offset, @Nullable PodCredential podCredential) {
         QueryCalls calls = new QueryCalls(podCredential);
-        return new ResumingQueryStream(transport, calls.resumeQuery(id, offset), offset, calls);
+        return new ResumingQueryStream(transport, calls.resumeQuery(id, offset, () -> false), offset, calls);
     }
 
     /** Returns the manifest of an ended query. */
@@ -146,39 +151,50 @@ public final class LtqClient {
 
     /** Stops the traversal of a running query, which then ends as partial. */
     public void cancelQuery(String id) {
-        transport.sendCall(
-                new Call(
-                        "DELETE",
-                        formatQueryPath(id),
-                        null,
-                        signIn,
-                        ownerCredentials.findCredential(id),
-                        null,
-                        CallKind.JSON),
-                observer,
-                (server, body) -> {
-                    try (body) {
-                        return body.transferTo(OutputStream.nullOutputStream());
-                    }
-                });
+        sendJsonCall("DELETE", id, "", (server, body) -> {
+            try (body) {
+                return body.transferTo(OutputStream.nullOutputStream());
+            }
+        });
     }
 
     private <T> T getJson(String id, String suffix, Class<T> type) {
-        return transport.sendCall(
-                new Call(
-                        "GET",
-                        formatQueryPath(id) + suffix,
-                        null,
-                        signIn,
-                        ownerCredentials.findCredential(id),
-                        null,
-                        CallKind.JSON),
-                observer,
-                (server, body) -> {
-                    try (body) {
-                        return Json.MAPPER.readValue(body.readAllBytes(), type);
-                    }
-                });
+        return sendJsonCall("GET", id, suffix, (server, body) -> {
+            try (body) {
+                return Json.MAPPER.readValue(body.readAllBytes(), type);
+            }
+        });
+    }
+
+    private <T> T sendJsonCall(String method, String id, String suffix, RetryingTransport.ResponseReader<T> reader) {
+        return sendOwnerCall(
+                id,
+                owner -> new Call(method, formatQueryPath(id) + suffix, null, signIn, owner, null, CallKind.JSON),
+                reader);
+    }
+
+    /**
+     * Sends a call about the query {@code id}. A token normally names its owner, but a cluster without an issuer ignores
+     * tokens, so a signed-in client that gets {@code query_not_found} repeats the call with the query's credential.
+     */
+    private <T> T sendOwnerCall(
+            String id, Function<@Nullable PodCredential, Call> calls, RetryingTransport.ResponseReader<T> reader) {
+        PodCredential credential = ownerCredentials.findCredential(id);
+        if (!signIn.equals(ANONYMOUS) && !ownerCredentials.isFixed()) {
+            try {
+                return transport.sendCall(() -> calls.apply(null), observer, reader);
+            } catch (LtqException failure) {
+                if (failure.getCode() != ErrorCode.QUERY_NOT_FOUND) {
+                    throw failure;
+                }
+                credential = credential != null ? credential : signIn.getPodCredential();
+                if (credential == null) {
+                    throw failure;
+                }
+            }
+        }
+        PodCredential owner = credential;
+        return transport.sendCall(() -> calls.apply(owner), observer, reader);
     }
 
     private static String formatQueryPath(String id) {
@@ -195,38 +211,70 @@ public final class LtqClient {
         }
 
         EventConnection submitQuery(QueryRequest request, String idempotencyKey) {
-            sentCredential = findCredential();
-            QueryRequest body = request.withCredential(sentCredential);
-            return openConnection(
-                    new Call("POST", QUERIES_PATH, body, signIn, null, idempotencyKey, CallKind.SUBMISSION));
+            return recordOwner(transport.sendCall(
+                    () -> {
+                        sentCredential = findCredential();
+                        QueryRequest body = request.withCredential(sentCredential);
+                        return new Call("POST", QUERIES_PATH, body, signIn, null, idempotencyKey, CallKind.SUBMISSION);
+                    },
+                    observer,
+                    EventConnection::new));
         }
 
         @Override
-        public EventConnection resumeQuery(String id, int offset) {
-            sentCredential = findCredential();
-            return openConnection(new Call(
-                    sentCredential == null ? "GET" : "POST",
+        public EventConnection resumeQuery(String id, int offset, BooleanSupplier isClosed) {
+            return recordOwner(sendOwnerCall(
+                    id,
+                    owner -> {
+                        if (isClosed.getAsBoolean()) {
+                            throw new CancellationException("the stream is closed");
+                        }
+                        sentCredential = findCredential();
+                        return createResume(id, offset, sentCredential, owner, CallKind.RESUME);
+                    },
+                    EventConnection::new));
+        }
+
+        @Override
+        public void renewCredential(String id, int offset) {
+            try {
+                PodCredential credential = findCredential();
+                if (!Objects.equals(credential, sentCredential)) {
+                    sendOwnerCall(
+                                    id,
+                                    owner -> createResume(id, offset, credential, owner, CallKind.RENEWAL),
+                                    EventConnection::new)
+                            .close();
+                    sentCredential = credential;
+                }
+            } catch (RuntimeException failure) {
+                // The query keeps the credential that it has, and the next call tries again.
+            }
+        }
+
+        private Call createResume(
+                String id,
+                int offset,
+                @Nullable PodCredential credential,
+                @Nullable PodCredential owner,
+                CallKind kind) {
+            return new Call(
+                    credential == null ? "GET" : "POST",
                     formatQueryPath(id) + "/results?offset=" + offset,
-                    sentCredential == null ? null : new ResumeBody(sentCredential),
+                    credential == null ? null : new ResumeBody(credential),
                     signIn,
-                    ownerCredentials.findCredential(id),
+                    owner,
                     null,
-                    CallKind.RESUME));
-        }
-
-        @Override
-        public boolean hasNewCredential() {
-            return !Objects.equals(findCredential(), sentCredential);
+                    kind);
         }
 
         private @Nullable PodCredential findCredential() {
             return fixedCredential != null ? fixedCredential : signIn.getPodCredential();
         }
 
-        private EventConnection openConnection(Call call) {
-            EventConnection connection = transport.sendCall(call, observer, EventConnection::new);
-            if (fixedCredential != null && signIn.equals(ANONYMOUS)) {
-                ownerCredentials.addCredential(connection.getAccepted().id(), fixedCredential);
+        private EventConnection recordOwner(EventConnection connection) {
+            if (sentCredential != null) {
+                ownerCredentials.addCredential(connection.getAccepted().id(), sentCredential);
             }
             return connection;
         }

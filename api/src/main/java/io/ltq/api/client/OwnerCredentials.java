@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The pod credentials to which a client's latest anonymous queries belong, by query id. Thread-safe. */
+/** The pod credentials to which a client's latest queries belong unless a token names their owner, by query id. Thread-safe. */
 final class OwnerCredentials {
     private static final int MAX_QUERY_COUNT = 10_000;
 
@@ -15,6 +15,10 @@ final class OwnerCredentials {
     /** {@code fixedCredential}, if present, applies to every query. */
     OwnerCredentials(@Nullable PodCredential fixedCredential) {
         this.fixedCredential = fixedCredential;
+    }
+
+    boolean isFixed() {
+        return fixedCredential != null;
     }
 
     synchronized void addCredential(String queryId, PodCredential credential) {

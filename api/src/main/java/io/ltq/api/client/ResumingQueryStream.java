@@ -5,8 +5,10 @@ import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
 import java.io.IOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class ResumingQueryStream implements QueryStream {
     /** Opens the further connections of a stream. */
     interface Resumer {
-        EventConnection resumeQuery(String id, int offset);
+        /** Throws a {@link CancellationException} instead of another attempt once {@code isClosed}. */
+        EventConnection resumeQuery(String id, int offset, BooleanSupplier isClosed);
 
-        /** Returns whether a resume would bring the query another credential. */
-        boolean hasNewCredential();
+        /** Passes a changed credential to the query, on a connection of its own, so that a failure loses no row. */
+        void renewCredential(String id, int offset);
     }
 
     private static final long REPEATED_CUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final RetryingTransport transport;
     private final Resumer resumer;
@@ -32,6 +36,7 @@ final class ResumingQueryStream implements QueryStream {
     private volatile boolean isClosed;
     private boolean isAcceptedDelivered;
     private int nextOffset;
+    private long renewedAtNanos = System.nanoTime();
 
     ResumingQueryStream(RetryingTransport transport, EventConnection connection, int offset, Resumer resumer) {
         this.transport = transport;
@@ -50,9 +55,12 @@ final class ResumingQueryStream implements QueryStream {
         for (int cutCount = 0; !isClosed; cutCount++) {
             try {
                 QueryEvent event = trackEvent(connection.readEvent());
-                if (event instanceof QueryEvent.Progress && resumer.hasNewCredential()) {
-                    connection.close();
-                    replaceConnection();
+                // For a slow reader, the progress events wait behind the rows.
+                boolean isRenewalDue = event instanceof QueryEvent.Progress
+                        || System.nanoTime() - renewedAtNanos > RENEWAL_INTERVAL_NANOS;
+                if (isRenewalDue && !isClosed) {
+                    resumer.renewCredential(connection.getAccepted().id(), nextOffset);
+                    renewedAtNanos = System.nanoTime();
                 }
                 return event;
             } catch (IOException exception) {
@@ -77,8 +85,12 @@ final class ResumingQueryStream implements QueryStream {
     }
 
     private void replaceConnection() {
-        if (!isClosed) {
-            connection = resumer.resumeQuery(connection.getAccepted().id(), nextOffset);
+        try {
+            connection = resumer.resumeQuery(connection.getAccepted().id(), nextOffset, () -> isClosed);
+        } catch (CancellationException cancellation) {
+            if (!isClosed) {
+                throw cancellation;
+            }
         }
         if (isClosed) {
             connection.close();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a call to one server after another until one answers it or the retry timeout passes. Thread-safe. */
@@ -39,7 +40,9 @@ final class RetryingTransport {
     enum CallKind {
         JSON,
         SUBMISSION,
-        RESUME
+        RESUME,
+        /** A resume that only delivers a credential. It has one attempt, since its stream's reader waits for it. */
+        RENEWAL
     }
 
     /** Decodes a successful response and takes over its body. An {@link IOException} makes the transport retry. */
@@ -54,6 +57,7 @@ final class RetryingTransport {
     private static final long EARLY_BACKOFF_MILLIS = 250;
     private static final long MAX_BACKOFF_MILLIS = 2_000;
     private static final int OUTAGE_PER_BACKOFF = 4;
+    private static final int MAX_PROOF_ATTEMPTS = 3;
     private static final int MAX_PROBLEM_BYTES = 65_536;
 
     private final ClientConfig config;
@@ -74,20 +78,23 @@ final class RetryingTransport {
         selector.recordFailure(server);
     }
 
-    <T> T sendCall(Call call, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader) {
+    /** {@code calls} returns the call anew for each attempt, because its credential may have been renewed meanwhile. */
+    <T> T sendCall(Supplier<Call> calls, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader) {
         try {
-            return retryCall(call, observer, reader);
+            return retryCall(calls, observer, reader);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw new LtqException(ErrorCode.UNAVAILABLE, "interrupted during " + call.target(), exception);
+            throw new LtqException(ErrorCode.UNAVAILABLE, "interrupted while waiting for a server", exception);
         }
     }
 
-    private <T> T retryCall(Call call, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader)
+    private <T> T retryCall(Supplier<Call> calls, Consumer<ConnectionAttempt> observer, ResponseReader<T> reader)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         Duration responseTimeout = config.responseTimeout();
+        int proofRefusalCount = 0;
         for (int failureCount = 0; ; failureCount++) {
+            Call call = calls.get();
             URI server = selector.selectServer();
             // Retry-After on a 503 counts whole seconds, far longer than a takeover needs.
             long delayMillis = computeBackoffMillis(failureCount, System.nanoTime() - startNanos);
@@ -104,6 +111,8 @@ final class RetryingTransport {
                     delayMillis = computeBusyDelayMillis(response);
                 } else if (failure.getCode() == ErrorCode.UNAVAILABLE && call.kind() == CallKind.SUBMISSION) {
                     selector.recordUnready(server);
+                } else if (isProofRefused(response) && ++proofRefusalCount < MAX_PROOF_ATTEMPTS) {
+                    continue;
                 }
             } catch (IOException exception) {
                 selector.recordFailure(server);
@@ -113,17 +122,23 @@ final class RetryingTransport {
                     responseTimeout = responseTimeout.multipliedBy(2);
                 }
             }
-            if (System.nanoTime() - startNanos
-                    >= getRetryTimeout(failure.getCode()).toNanos()) {
+            if (call.kind() == CallKind.RENEWAL
+                    || System.nanoTime() - startNanos
+                            >= getRetryTimeout(failure.getCode()).toNanos()) {
                 throw failure;
             }
             Thread.sleep(delayMillis);
         }
     }
 
+    /** A proxy or the JDK repeats a request whose node has failed, with the proof that this node has spent. */
+    private static boolean isProofRefused(HttpResponse<?> response) {
+        return response.headers().firstValue("WWW-Authenticate").orElse("").contains("invalid_dpop_proof");
+    }
+
     /** A resume often follows the pause of a node that this client has not noticed, and is safe to repeat. */
     private Duration getFirstResponseTimeout(Call call) {
-        return call.kind() == CallKind.RESUME
+        return call.kind() == CallKind.RESUME || call.kind() == CallKind.RENEWAL
                 ? Collections.min(List.of(config.silenceTimeout(), config.responseTimeout()))
                 : config.responseTimeout();
     }

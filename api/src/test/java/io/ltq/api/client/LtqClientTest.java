@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +47,7 @@ class LtqClientTest {
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
     private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
+    private final List<String> ownerHeaders = new CopyOnWriteArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
     private LtqClient.Builder builder;
 
@@ -64,6 +67,89 @@ class LtqClientTest {
     @AfterEach
     void stopServers() {
         servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void sendsTheCurrentCredentialWithEachAttemptOfAResume() {
+        replies.addAll(List.of(createProblem(ErrorCode.UNAVAILABLE), new Reply(200, ACCEPTED + END, false)));
+
+        createSignedInClient(() -> "token-" + requests.size())
+                .resumeQuery("q1", 0)
+                .close();
+
+        assertThat(requests.get(1).body()).contains("token-1");
+    }
+
+    @Test
+    void keepsTheStreamWhenARenewalFails() {
+        String progress = "{\"type\":\"progress\"}\n";
+        replies.add(new Reply(201, ACCEPTED + progress + progress + formatRow(0) + END, false));
+        Stream.generate(() -> createProblem(ErrorCode.QUERY_NOT_FOUND))
+                .limit(10)
+                .forEach(replies::add);
+        AtomicInteger callCount = new AtomicInteger();
+        LtqClient client = createSignedInClient(() -> {
+            if (callCount.incrementAndGet() == 2) {
+                throw new IllegalStateException("the session cannot refresh its token");
+            }
+            return "token-" + callCount;
+        });
+
+        assertThat(describeEvents(client.submitQuery(QUERY)))
+                .containsExactly("Accepted", "Progress", "Progress", "0", "End");
+    }
+
+    @Test
+    void renewsTheCredentialForAReaderThatIsBehind() throws InterruptedException {
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + formatRow(1) + END, false));
+        replies.add(new Reply(200, ACCEPTED + END, false));
+        try (QueryStream stream =
+                createSignedInClient(() -> "token-" + requests.size()).submitQuery(QUERY)) {
+            stream.readEvent();
+            Thread.sleep(1_100);
+            stream.readEvent();
+        }
+
+        assertThat(requests.get(1).body()).contains("token-1");
+    }
+
+    @Test
+    void repeatsACallWhoseProofWasSpent() {
+        replies.addAll(List.of(createProblem(ErrorCode.INVALID_TOKEN), new Reply(200, "{\"start\":20}", false)));
+
+        assertThat(builder.build().getRows("q1", 20, 10).start()).isEqualTo(20);
+    }
+
+    @Test
+    void namesTheQuerysCredentialIfTheTokenDoesNotFindIt() {
+        replies.addAll(List.of(
+                new Reply(201, ACCEPTED + END, false),
+                createProblem(ErrorCode.QUERY_NOT_FOUND),
+                new Reply(200, "{}", false)));
+        LtqClient client = createSignedInClient(() -> "token-" + requests.size());
+        client.submitQuery(QUERY).close();
+
+        client.cancelQuery("q1");
+
+        assertThat(ownerHeaders).containsExactly(null, null, "{\"type\":\"bearer\",\"token\":\"token-0\"}");
+    }
+
+    @Test
+    void stopsResumingOnceClosed() {
+        replies.add(new Reply(201, ACCEPTED, false));
+        Stream.generate(() -> createProblem(ErrorCode.UNAVAILABLE)).limit(1_000).forEach(replies::add);
+        AtomicReference<QueryStream> stream = new AtomicReference<>();
+        stream.set(builder.setRetryTimeout(Duration.ofSeconds(20))
+                .build()
+                .withObserver(attempt -> {
+                    if (attempt.httpStatus() == 503) {
+                        stream.get().close();
+                    }
+                })
+                .submitQuery(QUERY));
+
+        assertThat(describeEvents(stream.get())).containsExactly("Accepted");
+        assertThat(requests).hasSize(2);
     }
 
     @Test
@@ -105,7 +191,7 @@ class LtqClientTest {
     @Test
     void signsEachAttemptAndPassesRenewedCredentialToRunningQuery() {
         replies.add(new Reply(503, "", false));
-        replies.add(new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"progress\"}\n" + formatRow(1), true));
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"progress\"}\n" + formatRow(1) + END, false));
         replies.add(new Reply(200, ACCEPTED + formatRow(1) + END, false));
         AtomicInteger attemptCount = new AtomicInteger();
         SignIn signIn = new SignIn() {
@@ -245,12 +331,30 @@ class LtqClientTest {
         idempotencyKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
         Reply reply = replies.remove();
         exchange.getResponseHeaders().add("Retry-After", "0");
+        exchange.getResponseHeaders()
+                .add("WWW-Authenticate", reply.status() == 401 ? "DPoP error=\"invalid_dpop_proof\"" : "");
+        ownerHeaders.add(exchange.getRequestHeaders().getFirst(PodCredential.HEADER_NAME));
         exchange.sendResponseHeaders(reply.status(), 0);
         exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
         exchange.getResponseBody().flush();
         if (!reply.staysOpen()) {
             exchange.close();
         }
+    }
+
+    private LtqClient createSignedInClient(Supplier<String> podTokens) {
+        return builder.setSignIn(new SignIn() {
+                    @Override
+                    public Map<String, String> createHeaders(String method, URI url) {
+                        return Map.of();
+                    }
+
+                    @Override
+                    public PodCredential getPodCredential() {
+                        return new PodCredential.Bearer(podTokens.get());
+                    }
+                })
+                .build();
     }
 
     private static Reply createProblem(ErrorCode code) {

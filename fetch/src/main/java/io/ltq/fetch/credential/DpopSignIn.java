@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,16 +73,19 @@ public final class DpopSignIn implements SignIn {
 
     private static CompletableFuture<IssuerHttpClient.Response> callIssuer(
             HttpClient httpClient, DocumentUrl url, List<HeaderField> fields, @Nullable String form) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url.text()))
-                .timeout(IssuerHttpClient.RESPONSE_TIMEOUT)
-                .header("Accept", "application/json");
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url.text())).header("Accept", "application/json");
         fields.forEach(field -> request.header(field.getName().name(), field.getValue()));
         if (form != null) {
             request.header("Content-Type", "application/x-www-form-urlencoded")
                     .POST(HttpRequest.BodyPublishers.ofString(form));
         }
-        return httpClient
-                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+        CompletableFuture<HttpResponse<byte[]>> exchange =
+                httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        // The timeout of an HttpRequest would end at the response's headers.
+        return exchange.copy()
+                .orTimeout(IssuerHttpClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((response, failure) -> exchange.cancel(true))
                 .thenApply(response -> {
                     HttpHeaders headers = new DefaultHttpHeaders();
                     response.headers().map().forEach(headers::add);
