@@ -24,7 +24,10 @@ import picocli.CommandLine.ParseResult;
  * Supplies the value of an option that the command line omits: {@code --pod-pattern} from the environment variable
  * {@code LTQ_POD_PATTERN}, else from the key {@code pod-pattern} of the configuration file.
  */
-final class SettingsProvider implements IDefaultValueProvider {
+public final class SettingsProvider implements IDefaultValueProvider {
+    /** The {@code split} of a list of URLs. On the command line, each occurrence is one URL, commas included. */
+    public static final String URL_SEPARATOR = "\n";
+
     static final String CONFIG_OPTION = "--config";
 
     private final Map<String, String> environment;
@@ -43,7 +46,16 @@ final class SettingsProvider implements IDefaultValueProvider {
             return null;
         }
         String value = findValue(option);
-        return value == null || option.splitRegex().isEmpty() ? value : value.replaceAll("\\s*,\\s*", ",");
+        // Picocli would replace ${NAME} by a variable, and $$ by $.
+        return value == null ? null : normalizeList(value, option.splitRegex()).replace("$", "$$");
+    }
+
+    private static String normalizeList(String value, String separator) {
+        return switch (separator) {
+            case "" -> value;
+            case URL_SEPARATOR -> value.replaceAll("(?i)\\s*,\\s*(?=https?://)", separator);
+            default -> value.replaceAll("\\s*,\\s*", separator);
+        };
     }
 
     /** Picocli sets a given flag to the opposite of its default, so a default of true would turn the flag off. */

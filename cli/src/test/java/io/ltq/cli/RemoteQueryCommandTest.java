@@ -15,10 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +60,67 @@ class RemoteQueryCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
         assertThat(result.errorOutput()).contains("ltq: " + code, "a\\u001Bb");
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void failsIfTheIssuerStallsInItsResponse() throws IOException {
+        server.createContext("/issuer/", exchange -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().flush();
+        });
+        String issuer = "http://127.0.0.1:" + server.getAddress().getPort() + "/issuer/";
+        Path file = Files.write(
+                directory.resolve("credential"),
+                Json.encodeValue(new PodCredential.ClientCredentials(issuer, "id", "secret")));
+
+        assertThat(runQuery("--sign-in", "--credential-file=" + file).errorOutput())
+                .containsIgnoringCase("timeout");
+    }
+
+    @Test
+    void expandsParameterWithPrefixOfQuery() {
+        setResponse(429, "application/problem+json", "{\"code\":\"busy\",\"detail\":\"x\"}");
+
+        CommandResult.runCommand(List.of(
+                "query",
+                "PREFIX ex: <urn:app:> ASK { ?s a ?class }",
+                "--parameter=class=ex:Person",
+                "--server=http://127.0.0.1:" + server.getAddress().getPort()));
+
+        assertThat(requestBody).contains("urn:app:Person");
+    }
+
+    @Test
+    void prefersDataDirectoryToOperatorVariables() throws IOException {
+        setResponse(409, "application/problem+json", "{\"detail\":\"x\"}");
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        Files.writeString(directory.resolve("operator-token"), "local");
+        Files.writeString(
+                directory.resolve("cluster.json"), "{\"nodes\":[{\"url\":\"" + url + "/local\"}],\"coordinators\":[]}");
+        Path otherToken = Files.writeString(directory.resolve("other-token"), "other");
+
+        LtqCommand.createCommandLine(
+                        Map.of("LTQ_SERVER", url + "/other", "LTQ_OPERATOR_TOKEN_FILE", otherToken.toString()))
+                .execute("cluster", "policy", "--data-dir=" + directory);
+
+        assertThat(requestPath).startsWith("/local/");
+        assertThat(authorizationHeader).isEqualTo("Bearer local");
+    }
+
+    @Test
+    void keepsTokenWhileItsFileIsRewritten() throws IOException {
+        Path file = Files.writeString(directory.resolve("token"), "secret");
+        setResponse(429, "application/problem+json", "{\"code\":\"busy\",\"detail\":\"x\"}");
+        server.createContext("/v1/queries", exchange -> {
+            server.removeContext("/v1/queries");
+            Files.writeString(file, "");
+            exchange.sendResponseHeaders(503, -1);
+            exchange.close();
+        });
+
+        assertThat(runQuery("--token-file=" + file).errorOutput()).contains("busy");
+        assertThat(authorizationHeader).isEqualTo("Bearer secret");
     }
 
     @Test

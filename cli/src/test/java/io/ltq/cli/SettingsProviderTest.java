@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,25 @@ class SettingsProviderTest {
 
     @TempDir
     private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cd ${HOME}", "costs $$", "$${user.dir} $"})
+    void keepsDollarSigns(String text) {
+        assertThat(parseOption(
+                        "--string-parameter", Map.of("LTQ_STRING_PARAMETER", "title=" + text), Stream.of("query")))
+                .isEqualTo(Map.of("title", text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seed", "within"})
+    void splitsListOfUrlsExceptOnCommandLine(String name) {
+        String urls = "https://a.test/x,y, https://b.test/";
+
+        assertThat(parseOption("--" + name, Map.of("LTQ_" + name.toUpperCase(Locale.ROOT), urls), Stream.of("query")))
+                .isEqualTo(List.of("https://a.test/x,y", "https://b.test/"));
+        assertThat(parseOption("--" + name, Map.of(), Stream.of("query", "--" + name, urls)))
+                .isEqualTo(List.of(urls));
+    }
 
     @Test
     void prefersCommandLineToEnvironmentToFile() throws IOException {

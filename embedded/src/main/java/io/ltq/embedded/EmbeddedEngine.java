@@ -18,12 +18,14 @@ import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EmbeddedEngine implements AutoCloseable {
     private final EventLoopGroup eventLoops;
+    /** Not the common pool, whose threads may all be waiting for queries. */
+    private final ExecutorService parsers = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("ltq-parser", true));
+
     private final PodFetcher fetcher;
     private final QueryEngine engine;
     private final Set<QueryHandle> runningQueries = ConcurrentHashMap.newKeySet();
@@ -76,7 +82,7 @@ public final class EmbeddedEngine implements AutoCloseable {
             stopEventLoops();
             throw e;
         }
-        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, ForkJoinPool.commonPool());
+        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, parsers);
     }
 
     /**
@@ -116,6 +122,7 @@ public final class EmbeddedEngine implements AutoCloseable {
         runningQueries.forEach(QueryHandle::cancelQuery);
         runningQueries.forEach(query -> query.getStopFuture().join());
         fetcher.close();
+        parsers.shutdown();
         stopEventLoops();
     }
 

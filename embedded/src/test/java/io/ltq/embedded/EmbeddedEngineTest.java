@@ -33,6 +33,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.jena.datatypes.TypeMapper;
 import org.junit.jupiter.api.AutoClose;
@@ -56,6 +58,30 @@ class EmbeddedEngineTest {
     static void startPods() throws IOException {
         simulator = Simulator.start(
                 WorldSettings.of(Variant.HEALTHY).withPodCount(50_000).withFollowLimit(6));
+    }
+
+    @Test
+    void parsesWhileTheCommonPoolIsOccupied(@TempDir Path directory) throws IOException {
+        Files.writeString(
+                Files.createDirectory(directory.resolve("pod")).resolve("data.ttl"), "<#s> <#p> 1 .\n".repeat(50_000));
+        Semaphore occupation = new Semaphore(0);
+        for (int index = 0; index < 2 * Runtime.getRuntime().availableProcessors(); index++) {
+            ForkJoinPool.commonPool().execute(occupation::acquireUninterruptibly);
+        }
+        try (Simulator pods = Simulator.start(
+                        new DirectorySettings(directory, DirectorySettings.DEFAULT_POD_PATH_PATTERN, true, null, 1),
+                        ServerSettings.DEFAULT,
+                        ProcessAssignment.ofEphemeralPorts(false, 1));
+                EmbeddedEngine podEngine = createEngine(pods)) {
+            String url = pods.getContent().getLayout().origins().get(0) + "/pod/data";
+            EmbeddedQuery query = podEngine.submitQuery(newRequestBuilder("SELECT * { <" + url + "#s> ?p ?o }")
+                    .setTimeoutMs(30_000)
+                    .build());
+
+            assertThat(readEvents(query)).last().hasFieldOrPropertyWithValue("rowCount", 1);
+        } finally {
+            occupation.release(Integer.MAX_VALUE);
+        }
     }
 
     @Test

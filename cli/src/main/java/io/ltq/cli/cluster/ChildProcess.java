@@ -26,6 +26,8 @@ record ChildProcess(ProcessDescription description, Process process) {
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        // The arguments have the options in effect, and omit defaults, which a variable would otherwise override.
+        builder.environment().keySet().removeIf(name -> name.startsWith("LTQ_") && !name.equals("LTQ_LOG_LEVEL"));
         Process process = builder.start();
         return new ChildProcess(
                 new ProcessDescription(id, url, process.pid(), dataDirectory.toString(), command, logFile.toString()),

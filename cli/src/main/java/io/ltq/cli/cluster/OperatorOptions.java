@@ -11,12 +11,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 
 /** The options that reach a cluster as its operator, and the calls made with them. */
 final class OperatorOptions {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+    @Spec(Spec.Target.MIXEE)
+    private @Nullable CommandSpec command;
 
     @Option(
             names = "--server",
@@ -70,7 +77,9 @@ final class OperatorOptions {
     }
 
     private String readToken() {
-        Path file = tokenFile != null ? tokenFile : resolveLocalFile(ClusterLayout.OPERATOR_TOKEN_FILE);
+        Path file = tokenFile != null && !isOverridden("--operator-token-file")
+                ? tokenFile
+                : resolveLocalFile(ClusterLayout.OPERATOR_TOKEN_FILE);
         String token = TextFiles.readText(file).strip();
         // An operator token may be a passphrase. The HTTP client would quote an invalid one in its error.
         if (!token.matches("\\p{Print}+")) {
@@ -80,13 +89,19 @@ final class OperatorOptions {
     }
 
     private List<URI> listServers() throws IOException {
-        return servers.isEmpty()
+        return servers.isEmpty() || isOverridden("--server")
                 ? Json.MAPPER
                         .readValue(
                                 TextFiles.readText(resolveLocalFile(ClusterLayout.DESCRIPTION_FILE)),
                                 ClusterDescription.class)
                         .listNodeUrls()
                 : servers;
+    }
+
+    /** Returns whether {@code --data-dir} on the command line replaces a value from the environment or a file. */
+    private boolean isOverridden(String optionName) {
+        ParseResult arguments = Objects.requireNonNull(command).commandLine().getParseResult();
+        return arguments.hasMatchedOption("--data-dir") && !arguments.hasMatchedOption(optionName);
     }
 
     private Path resolveLocalFile(String name) {

@@ -25,7 +25,7 @@ final class CredentialOption {
     @Nullable
     PodCredential readCredential() {
         if (credentialFile != null && (lastCredential == null || Files.isRegularFile(credentialFile))) {
-            lastCredential = parseFile(credentialFile);
+            lastCredential = TextFiles.rereadFile(credentialFile, CredentialOption::parseFile, lastCredential);
         }
         return lastCredential;
     }

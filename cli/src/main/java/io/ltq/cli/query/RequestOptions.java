@@ -4,6 +4,7 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
+import io.ltq.cli.SettingsProvider;
 import io.ltq.cli.TextFiles;
 import io.ltq.engine.rdf.TermEncoding;
 import java.net.URI;
@@ -11,7 +12,14 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryException;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.query.Syntax;
 import org.apache.jena.riot.RiotException;
+import org.apache.jena.riot.system.PrefixMap;
+import org.apache.jena.riot.system.PrefixMapFactory;
+import org.apache.jena.shared.PrefixMapping;
 import org.apache.jena.sparql.util.NodeFactoryExtra;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +57,8 @@ final class RequestOptions {
 
     @Option(
             names = "--seed",
+            split = SettingsProvider.URL_SEPARATOR,
+            hideParamSyntax = true,
             paramLabel = "IRI",
             description = "Start traversal here; repeatable (default: the query's IRIs).")
     private @Nullable List<String> seeds;
@@ -62,7 +72,12 @@ final class RequestOptions {
     @Option(names = "--path", paramLabel = "PATH", description = "Follow this SPARQL property path from the seeds.")
     private @Nullable String path;
 
-    @Option(names = "--within", paramLabel = "PREFIX", description = "Read only URLs with this prefix; repeatable.")
+    @Option(
+            names = "--within",
+            split = SettingsProvider.URL_SEPARATOR,
+            hideParamSyntax = true,
+            paramLabel = "PREFIX",
+            description = "Read only URLs with this prefix; repeatable.")
     private @Nullable List<String> within;
 
     @Option(
@@ -105,8 +120,9 @@ final class RequestOptions {
     QueryRequest createRequest(@Nullable PodCredential credential) {
         // No line break follows, so that syntax errors keep their line numbers.
         String prologue = base == null ? "" : "BASE <" + base + "> ";
-        return QueryRequest.newBuilder(prologue + readQuery())
-                .setParameters(parseParameters())
+        String query = prologue + readQuery();
+        return QueryRequest.newBuilder(query)
+                .setParameters(parseParameters(query))
                 .setRequired(required)
                 .setSeeds(seeds)
                 .setReachability(
@@ -120,9 +136,9 @@ final class RequestOptions {
                 .build();
     }
 
-    private @Nullable Map<String, RdfTerm> parseParameters() {
+    private @Nullable Map<String, RdfTerm> parseParameters(String query) {
         Map<String, RdfTerm> parameters = new LinkedHashMap<>();
-        termParameters.forEach((name, term) -> parameters.put(name, parseTerm(name, term)));
+        termParameters.forEach((name, term) -> parameters.put(name, parseTerm(name, term, query)));
         stringParameters.forEach((name, text) -> {
             if (parameters.put(name, RdfTerm.ofLiteral(text, null, null)) != null) {
                 throw new IllegalArgumentException("--parameter and --string-parameter both set " + name);
@@ -131,17 +147,30 @@ final class RequestOptions {
         return parameters.isEmpty() ? null : parameters;
     }
 
-    private static RdfTerm parseTerm(String name, String term) {
+    private static RdfTerm parseTerm(String name, String term, String query) {
         JenaSystem.init();
         try {
-            byte[] encoded = TermEncoding.encodeNode(NodeFactoryExtra.parseNode(term));
+            byte[] encoded = TermEncoding.encodeNode(NodeFactoryExtra.parseNode(term, readPrefixes(query)));
             return TermEncoding.decodeTerm(encoded, 0, encoded.length);
         } catch (RiotException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "--parameter " + name
-                            + " must be <IRI>, a number or a quoted literal; for plain text use --string-parameter",
+                            + " must be <IRI>, a name with one of the query's prefixes, a number or a quoted literal; for plain text use --string-parameter",
                     e);
         }
+    }
+
+    /** Returns the query's prefixes, and else those of RDF, RDFS, OWL, XSD and Dublin Core. */
+    private static PrefixMap readPrefixes(String queryText) {
+        Query query = new Query();
+        try {
+            QueryFactory.parse(query, queryText, null, Syntax.syntaxARQ);
+        } catch (QueryException e) {
+            // The prefixes precede the error, which the engine reports.
+        }
+        PrefixMap prefixes = PrefixMapFactory.create(PrefixMapping.Standard);
+        prefixes.putAll(query.getPrefixMapping());
+        return prefixes;
     }
 
     private String readQuery() {

@@ -84,18 +84,21 @@ final class ServerOptions {
     @Nullable
     String readToken() {
         if (tokenFile == null) {
-            lastToken = System.getenv("LTQ_TOKEN");
-        } else if (lastToken == null || Files.isRegularFile(tokenFile)) {
-            lastToken = TextFiles.readText(tokenFile);
+            String text = System.getenv().getOrDefault("LTQ_TOKEN", "");
+            return text.isBlank() ? null : parseToken(text, "LTQ_TOKEN");
         }
-        if (lastToken == null || (tokenFile == null && lastToken.isBlank())) {
-            return null;
+        if (lastToken == null || Files.isRegularFile(tokenFile)) {
+            lastToken = TextFiles.rereadFile(
+                    tokenFile, file -> parseToken(TextFiles.readText(file), file.toString()), lastToken);
         }
-        // An empty file must not silently make the query anonymous, and the HTTP client would quote an invalid token.
-        String token = lastToken.strip();
+        return lastToken;
+    }
+
+    /** An empty file must not silently make the query anonymous, and the HTTP client would quote an invalid token. */
+    private static String parseToken(String text, String sourceName) {
+        String token = text.strip();
         if (!token.matches("\\p{Graph}+")) {
-            throw new IllegalArgumentException(
-                    (tokenFile == null ? "LTQ_TOKEN" : tokenFile) + " must hold one token and nothing else");
+            throw new IllegalArgumentException(sourceName + " must hold one token and nothing else");
         }
         return token;
     }

@@ -109,12 +109,23 @@ public final class ApiCall {
     }
 
     public Parameters parseQueryParameters() {
-        return Parameters.parseForm(Objects.requireNonNullElse(getRequest().query(), ""));
+        return Parameters.parseForm(Objects.requireNonNullElse(getRequest().query(), ""), StandardCharsets.UTF_8);
+    }
+
+    /** Parses the body as a form in the charset of its Content-Type. */
+    public Parameters parseFormBody() {
+        Charset charset = getBodyCharset();
+        String bytes = new String(decodeText().getBytes(charset), StandardCharsets.ISO_8859_1);
+        return Parameters.parseForm(bytes.replace("#", "%23"), charset);
+    }
+
+    private Charset getBodyCharset() {
+        return HttpUtil.getCharset(getRequest().getHeader(HttpHeaders.CONTENT_TYPE), StandardCharsets.UTF_8);
     }
 
     /** Decodes the body in the charset of its Content-Type, without a byte order mark. */
     public String decodeText() {
-        Charset charset = HttpUtil.getCharset(getRequest().getHeader(HttpHeaders.CONTENT_TYPE), StandardCharsets.UTF_8);
+        Charset charset = getBodyCharset();
         try {
             String text = charset.newDecoder()
                     .decode(ByteBuffer.wrap(body.getBytes()))

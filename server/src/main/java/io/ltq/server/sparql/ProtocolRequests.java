@@ -37,10 +37,7 @@ final class ProtocolRequests {
                 Objects.requireNonNullElse(call.getRequest().getHeader(HttpHeaders.CONTENT_TYPE), ""));
         String mediaType = Objects.toString(mimeType, "").strip().toLowerCase(Locale.ROOT);
         return switch (mediaType) {
-            case FORM ->
-                parseParameters(
-                        Parameters.parseForm(Objects.toString(call.getRequest().query(), "") + "&"
-                                + call.decodeText().replace("#", "%23")));
+            case FORM -> parseParameters(call.parseQueryParameters().append(call.parseFormBody()));
             case SPARQL_QUERY -> buildRequest(call.decodeText(), call.parseQueryParameters());
             case "application/sparql-update" -> throw createUpdateRefusal();
             default ->

@@ -10,21 +10,29 @@ import java.net.ServerSocket;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what {@code bin/ltq} takes from its environment. */
 class LauncherTest {
     private static final String LAUNCHER = Commands.createLtqCommand(List.of()).get(0);
 
-    @Test
-    void keepsNonAsciiArgumentInCLocale() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"C", "xx_XX.UTF-8"})
+    void keepsNonAsciiArgumentInCLocale(String locale) throws IOException {
         try (ServerSocket pod = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             String script = """
-                LC_ALL=C LTQ_SKIP_BUILD=1 "$0" query $'SELECT (STRLEN("\\303\\253") AS ?length) {}' \\
+                LC_ALL="$2" LTQ_SKIP_BUILD=1 "$0" query $'SELECT (STRLEN("\\303\\253") AS ?length) {}' \\
                   --seed "$1" --allowed-origins-only --format csv || true
                 """;
 
             assertThat(Commands.runCommand(
-                                    "bash", "-c", script, LAUNCHER, "http://127.0.0.1:" + pod.getLocalPort() + "/")
+                                    "bash",
+                                    "-c",
+                                    script,
+                                    LAUNCHER,
+                                    "http://127.0.0.1:" + pod.getLocalPort() + "/",
+                                    locale)
                             .lines())
                     .containsSequence("length", "1");
         }
