@@ -91,7 +91,9 @@ public final class LoadGenerator {
                     measuredRange,
                     (double) plan.traceCount() / assignment.count(),
                     clocks::estimateOffsetMillis);
+            long startNanos = System.nanoTime();
             runQueries(writer, tracer);
+            long loadMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LateQuery.writeFile(outputDirectory, assignment.index(), tracer.getLateQueries());
             writer.writeGeneratorRecord(new GeneratorRecord(
                     world.getDescriptor(),
@@ -104,7 +106,9 @@ public final class LoadGenerator {
                     isFirst ? simulator.fetchReport() : null,
                     clocks.measureSkewMillis(),
                     plan.rule(),
-                    pauses.listLongStalls()));
+                    pauses.listLongStalls(),
+                    writer.getQueryCount(),
+                    loadMillis));
         }
     }
 

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param counters one series per process
  * @param podReport what the pods received during the whole run; only the first generator fetches it
  * @param clockSkewMillis bounds the difference between the clocks of this generator, the nodes and the simulators
- * @param rule null in a record that an earlier version wrote, as are {@code stalls}
+ * @param rule null in a record that an earlier version wrote, as are the following components
+ * @param queryCount the number of records in this generator's query file
+ * @param loadMillis how long this generator's queries took, all of which the pods' report must cover
  */
 public record GeneratorRecord(
         WorldDescriptor world,
@@ -29,4 +31,6 @@ public record GeneratorRecord(
         @Nullable SimulatorReport podReport,
         @Nullable Long clockSkewMillis,
         Reachability.@Nullable Rule rule,
-        @Nullable List<Stall> stalls) {}
+        @Nullable List<Stall> stalls,
+        @Nullable Long queryCount,
+        @Nullable Long loadMillis) {}

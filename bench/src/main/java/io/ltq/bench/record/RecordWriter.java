@@ -21,6 +21,7 @@ public final class RecordWriter implements Closeable {
 
     private final Path generatorFile;
     private final OutputStream file;
+    private long queryCount;
 
     public RecordWriter(Path directory, int generatorIndex) throws IOException {
         Files.createDirectories(directory);
@@ -38,9 +39,16 @@ public final class RecordWriter implements Closeable {
             }
             synchronized (file) {
                 member.writeTo(file);
+                queryCount++;
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    public long getQueryCount() {
+        synchronized (file) {
+            return queryCount;
         }
     }
 

@@ -162,12 +162,25 @@ public final class RunRecord {
             List<CompletableFuture<List<T>>> results = IntStream.range(0, threadCount)
                     .mapToObj(index -> CompletableFuture.supplyAsync(() -> mapLines(readers, index, mapper), pool))
                     .toList();
-            return results.stream().flatMap(result -> result.join().stream()).toList();
+            List<T> values =
+                    results.stream().flatMap(result -> result.join().stream()).toList();
+            requireAllQueries(values.size());
+            return values;
         } finally {
             pool.shutdownNow();
             for (BufferedReader reader : readers) {
                 reader.close();
             }
+        }
+    }
+
+    private void requireAllQueries(int actualCount) {
+        long expectedCount = generators.stream()
+                .mapToLong(generator -> Objects.requireNonNullElse(generator.queryCount(), 0L))
+                .sum();
+        if (actualCount < expectedCount) {
+            throw new IllegalArgumentException(
+                    "the generators recorded " + expectedCount + " queries, but their files hold " + actualCount);
         }
     }
 

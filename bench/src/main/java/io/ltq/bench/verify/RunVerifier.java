@@ -1,5 +1,8 @@
 package io.ltq.bench.verify;
 
+import io.ltq.api.QueryEvent;
+import io.ltq.api.Reason;
+import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.RunRecord;
 import io.ltq.simulator.record.RequestLog;
 import io.ltq.simulator.record.SimulatorReport;
@@ -8,13 +11,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a whole run, the warm-up included, from the records of its clients and pods alone. */
 public final class RunVerifier {
     private record QueryResult(
             boolean isAccepted, boolean isResumed, boolean hasManifest, List<Violation> violations) {}
+
+    /** The clocks of two machines differ in rate. */
+    private static final double MIN_REPORTED_SHARE = 0.998;
 
     private RunVerifier() {}
 
@@ -44,9 +52,11 @@ public final class RunVerifier {
                     !record.events().isEmpty(),
                     record.wasResumed(),
                     record.manifest() != null,
-                    verifier.verifyQuery(record));
+                    Stream.concat(verifier.verifyQuery(record).stream(), findCancellation(record).stream())
+                            .toList());
         });
         List<Violation> violations = new ArrayList<>(verifyPodLimit(run.getPodReport()));
+        findErasure(run).ifPresent(violations::add);
         results.forEach(result -> violations.addAll(result.violations()));
         if (requestLogDirectory != null) {
             RequestLog.readEntries(requestLogDirectory, claims::confirmClaims);
@@ -59,6 +69,28 @@ public final class RunVerifier {
                 run.getPodReport().requestCount(),
                 clockSkewMillis,
                 violations);
+    }
+
+    /** A load generator never cancels a query. */
+    private static Optional<Violation> findCancellation(QueryRecord record) {
+        return record.findEvent(QueryEvent.End.class)
+                .filter(end -> end.reasons().containsKey(Reason.CANCELLED))
+                .map(end -> new Violation(
+                        Check.OUTCOME,
+                        "viewer " + record.submission().viewer(),
+                        "a query was cancelled, but not by its client"));
+    }
+
+    private static Optional<Violation> findErasure(RunRecord run) {
+        long loadMillis = Objects.requireNonNullElse(run.getFirstGenerator().loadMillis(), 0L);
+        return run.getPodReport().processes().stream()
+                .filter(process -> process.elapsedMillis() < MIN_REPORTED_SHARE * loadMillis)
+                .findFirst()
+                .map(process -> new Violation(
+                        Check.POD_LIMIT,
+                        "the pods' report",
+                        "it was reset during the run, and covers " + process.elapsedMillis() + " of " + loadMillis
+                                + " ms"));
     }
 
     /** Reports the windows with more than ten arrivals, which the pods check on every request. */

@@ -2,11 +2,13 @@ package io.ltq.bench.score;
 
 import static io.ltq.bench.ReferenceEngine.END_MILLIS;
 import static io.ltq.bench.ReferenceEngine.START_EPOCH_MILLIS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reachability;
 import io.ltq.bench.ReferenceEngine;
@@ -19,11 +21,13 @@ import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.record.TimeRange;
 import io.ltq.bench.tail.LateQuery;
 import io.ltq.bench.tail.TailReport;
+import io.ltq.bench.verify.RunVerifier;
 import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.simulator.record.Stall;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +62,8 @@ class RunScorerTest {
     @TempDir
     private Path directory;
 
+    private long loadMillis = 10_000;
+
     @BeforeEach
     void writeFirstGenerator() throws IOException {
         writeGenerator(
@@ -75,6 +81,32 @@ class RunScorerTest {
                         List.of(createSeries(0, 4, 4)),
                         Counter.POD_DOCUMENT_RESPONSES,
                         List.of(createSeries(0, 3, 3))));
+    }
+
+    @Test
+    void rejectsRunWithEmptiedQueryFile() throws IOException {
+        writeGenerator(1, REFUSED, Map.of());
+        Files.write(directory.resolve("machine1/1.queries.ndjson.gz"), new byte[0]);
+
+        assertThatThrownBy(() -> RunVerifier.verifyRun(RunRecord.openDirectory(directory)))
+                .hasMessageContaining("recorded 2 queries, but their files hold 1");
+    }
+
+    @Test
+    void reportsErasedPodRecordsAndUnrequestedCancellation() throws IOException, InterruptedException {
+        Files.delete(directory.resolve("machine0/0.queries.ndjson.gz"));
+        QueryEvent end = Json.decodeValue("""
+                {"type":"end","status":"partial","counts":{"skipped":1},"reasons":{"cancelled":1}}""".getBytes(UTF_8), QueryEvent.class);
+        List<QueryRecord.TimedEvent> events = List.of(ANSWERED.events().get(0), new QueryRecord.TimedEvent(9, end));
+        loadMillis = 20_000;
+        writeGenerator(
+                0,
+                new QueryRecord(ANSWERED.submission(), ANSWERED.attempts(), events, new int[0], null, null, null),
+                Map.of());
+        writeGenerator(1, REFUSED, Map.of());
+
+        assertThat(RunVerifier.verifyRun(RunRecord.openDirectory(directory)).formatReport())
+                .contains("not by its client", "covers 10000 of 20000 ms", "VIOLATED");
     }
 
     @Test
@@ -190,7 +222,9 @@ class RunScorerTest {
                     new SimulatorReport(4, Map.of(), Map.of(), 4, 0, List.of(), Map.of(), List.of(SIMULATOR_LOAD)),
                     null,
                     Reachability.Rule.QUERY,
-                    List.of(stalls)));
+                    List.of(stalls),
+                    writer.getQueryCount(),
+                    loadMillis));
         }
     }
 
