@@ -73,7 +73,7 @@ final class EngineLayer {
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
                 podFetcher::getBacklogExtent,
-                fetcher::countPoolDelayedQueries,
+                () -> fetcher.countPoolDelayedQueries() + engine.getStatistics().getPermitWaitingCount(),
                 () -> (double) engine.getStatistics().getRetainedBytes() / engineConfig.maxTotalMemoryBytes());
     }
 }

@@ -7,10 +7,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.peer.transport.PeerLoad;
+import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.ApiClient.Reply;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -87,6 +90,25 @@ class QueryRoutingTest {
         cluster.pods.releaseHeldDocument();
         assertLastRowAndEnd(peer.client().get(stream.path() + "/results?offset=3"));
         assertThat(cluster.getClaimCount(stream.getQueryId())).isZero();
+    }
+
+    @Test
+    void answersUnavailableWhileOtherLogsFillTheReadBudget() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        cluster.members.remove(executor.member());
+        List<LogReadBudget.Reservation> reservations = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        reservations.add(peer.engine().openLogReservation());
+                        reservations.get(reservations.size() - 1).addRecordBytes(1);
+                    }
+                })
+                .isInstanceOf(LtqException.class);
+
+        assertThat(peer.client().get(stream.path()).status()).isEqualTo(503);
+
+        reservations.forEach(LogReadBudget.Reservation::close);
+        assertThat(peer.client().get(stream.path()).status()).isEqualTo(200);
     }
 
     @Test
@@ -291,7 +313,7 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 peer.member(),
                 new PeerLoad(
-                        new LoadReport(0, 0, 40_000, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
+                        new LoadReport(0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
         String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
                 .getHeader("Location");
         assertThat(executor.client().get(path).getJson().path("node").asText())

@@ -49,7 +49,12 @@ final class TestCluster implements AutoCloseable {
 
     /** A started node, with a client that is signed in as alice. */
     record TestNode(
-            Member member, ApiClient client, QueryService service, Readiness readiness, LocalQueries localQueries) {}
+            Member member,
+            QueryEngine engine,
+            ApiClient client,
+            QueryService service,
+            Readiness readiness,
+            LocalQueries localQueries) {}
 
     final FakePods pods = new FakePods();
     final OffsetClock clock = new OffsetClock();
@@ -141,7 +146,7 @@ final class TestCluster implements AutoCloseable {
         }
         nodeMembers.add(self);
         return new TestNode(
-                self, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
+                self, engine, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
     }
 
     /** Adds a member on whose reserved ports nothing listens. */

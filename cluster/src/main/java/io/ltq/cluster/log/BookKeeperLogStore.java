@@ -38,6 +38,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.versioning.Versioned;
@@ -172,7 +173,12 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
 
     @Override
     public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
-        return executors.submitRead(() -> recoverLog(QueryId.parseId(queryId), writer));
+        return recoverRecords(queryId, writer, byteCount -> {});
+    }
+
+    @Override
+    public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer, LongConsumer sizeListener) {
+        return executors.submitRead(() -> recoverLog(QueryId.parseId(queryId), writer, sizeListener));
     }
 
     @Override
@@ -180,18 +186,18 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         return executors.submitRead(() -> takeOverLog(QueryId.parseId(queryId), writer));
     }
 
-    private RecoveredLog recoverLog(QueryId id, LogWriter writer) {
+    private RecoveredLog recoverLog(QueryId id, LogWriter writer, LongConsumer sizeListener) {
         ClaimStore.Claim claim = claims.findClaim(id);
         if (!claim.writer().equals(writer)) {
             throw createClaimConflict();
         }
         boolean isOwnLog = writer.isProcess(config.nodeId(), config.incarnation());
-        LogContent content = reader.recoverRecords(claim.location(), isOwnLog);
+        LogContent content = reader.recoverRecords(claim.location(), isOwnLog, sizeListener);
         return new RecoveredLog(content.records(), clusterClock.measureAge(content.timestampMillis()));
     }
 
     private WritableLog takeOverLog(QueryId id, LogWriter writer) {
-        List<byte[]> records = recoverLog(id, writer).records();
+        List<byte[]> records = recoverLog(id, writer, byteCount -> {}).records();
         SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
         try {
             LogFailures.awaitResults(

@@ -4,6 +4,7 @@ import io.ltq.engine.spi.QueryLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * The logs of all queries in the cluster. Records are opaque here. Thread-safe; no method blocks.
@@ -40,6 +41,18 @@ public interface QueryLogStore {
      * cluster or has given up this query.
      */
     CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer);
+
+    /**
+     * Recovers the records, and passes the size of each part that it has read to {@code sizeListener}. An exception of the
+     * listener fails the read.
+     */
+    default CompletableFuture<RecoveredLog> recoverRecords(
+            String queryId, LogWriter writer, LongConsumer sizeListener) {
+        return recoverRecords(queryId, writer).thenApply(log -> {
+            log.records().forEach(record -> sizeListener.accept(record.length));
+            return log;
+        });
+    }
 
     /** Recovers the records and makes this process the writer; {@code unavailable} if {@code writer} was replaced. */
     CompletableFuture<WritableLog> claimLog(String queryId, LogWriter writer);

@@ -14,6 +14,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.engine.traversal.loading.BodyBudget;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     private final TransportContext context;
+    private final BodyBudget announcedBodyBudget;
     private final ReplayingFetcher localFetcher;
     private final Cache<ByteBuffer, byte[]> largeBodies;
     private final RequestRouter router;
@@ -41,6 +43,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
             PeerConfig config, TransportContext context, LocalFetcher localFetcher, EventLoopGroup eventLoops)
             throws IOException {
         this.context = context;
+        announcedBodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8, context.time());
         this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time()::getNanos);
         this.largeBodies = BodyDownloader.createCache(config.maxCacheBytes());
         this.router = new RequestRouter(context, this::findSender, config.maxCacheBytes());
@@ -126,7 +129,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
         return new FetchEndpoint(
                 new RequestSender(connection, context, router, bodyDownloader),
                 bodyDownloader,
-                new RequestServer(connection, context, localFetcher, router::getShard));
+                new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget));
     }
 
     private @Nullable RequestSender findSender(Member member) {

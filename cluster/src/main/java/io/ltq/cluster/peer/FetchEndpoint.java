@@ -46,6 +46,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
         server.trimHistory();
         server.reportOccupancy();
         server.reportFaultDelays();
+        server.releaseExpiredReservations();
         sender.recordFaultDelays();
     }
 

@@ -13,9 +13,9 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.traversal.loading.BodyBudget;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,17 +45,17 @@ final class RequestServer {
     private final Long2ObjectMap<ServedSession> sessions = new Long2ObjectOpenHashMap<>();
     private final List<ServedSession> unflushedSessions = new ArrayList<>();
 
-    /** The large bodies that the executor may still read, by body id. */
-    private final Long2ObjectMap<byte[]> announcedBodies = Long2ObjectMaps.synchronize(new Long2ObjectOpenHashMap<>());
+    private final AnnouncedBodies announcedBodies;
 
-    private long nextBodyId;
     private @Nullable PredicateSet nextPredicates;
 
     RequestServer(
             PeerConnection connection,
             TransportContext context,
             ReplayingFetcher localFetcher,
-            ToIntFunction<String> shardFunction) {
+            ToIntFunction<String> shardFunction,
+            BodyBudget bodyBudget) {
+        announcedBodies = new AnnouncedBodies(bodyBudget, context.time());
         this.connection = connection;
         this.context = context;
         this.localFetcher = localFetcher;
@@ -110,11 +110,13 @@ final class RequestServer {
 
     void readCloseSession(ByteBuf input) {
         flushSessions();
-        sessions.remove(input.readLong()).localSession.close();
+        ServedSession session = sessions.remove(input.readLong());
+        session.localSession.close();
+        session.bodies.close();
     }
 
     void readChunkRequest(ByteBuf input) {
-        byte[] body = announcedBodies.get(input.readLong());
+        byte[] body = announcedBodies.getBody(input.readLong());
         int offset = Math.toIntExact(input.readLong());
         int length = Math.toIntExact(input.readLong());
         connection.sendMessage(
@@ -126,7 +128,7 @@ final class RequestServer {
     }
 
     void readBodyRelease(ByteBuf input) {
-        announcedBodies.remove(input.readLong());
+        announcedBodies.releaseBody(input.readLong());
     }
 
     void flushSessions() {
@@ -149,9 +151,15 @@ final class RequestServer {
         }
     }
 
+    void releaseExpiredReservations() {
+        sessions.values().forEach(session -> session.bodies.releaseExpiredReservations());
+    }
+
     void reportFaultDelays() {
         for (ServedSession session : sessions.values()) {
-            long increaseNanos = session.localSession.getFaultDelayNanos() - session.reportedDelayNanos;
+            long increaseNanos = session.localSession.getFaultDelayNanos()
+                    + session.bodies.getWaitNanos()
+                    - session.reportedDelayNanos;
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
                 if (session.localSession.hasPoolDelay()) {
@@ -171,6 +179,7 @@ final class RequestServer {
         boolean hasLease = context.membership().hasLease();
         Map<Long, RetainedSession> retainedById = new HashMap<>();
         for (ServedSession session : sessions.values()) {
+            session.bodies.close();
             if (hasLease && session.fetchContext.queryHash() != FetchContext.NO_QUERY_HASH) {
                 retainedById.put(session.id, new RetainedSession(session.fetchContext, session.localSession));
             } else {
@@ -183,7 +192,7 @@ final class RequestServer {
             retainSessions(retainedById);
         }
         sessions.clear();
-        announcedBodies.clear();
+        announcedBodies.releaseAllBodies();
     }
 
     /** Passes the history to another thread, because decoding that of a large query would stall the event loop. */
@@ -213,6 +222,7 @@ final class RequestServer {
         private final FetchContext fetchContext;
         private final FetchSession localSession;
         private final LinkFollower follower = new LinkFollower(shardFunction);
+        private final AnnouncedBodies.Session bodies = announcedBodies.openSession();
         private int unflushedRequestCount;
         private long reportedDelayNanos;
 
@@ -235,8 +245,22 @@ final class RequestServer {
             if (RequestNumber.isHinted(requestNumber)) {
                 followLinks(follower.selectLinks(requestNumber, result));
             }
-            connection.sendMessage(
-                    output -> writeResult(output, requestNumber, result), RequestNumber.getPriority(requestNumber));
+            if (result instanceof Fetched document && document.body().length > BodyDownloader.CHUNK_BYTES) {
+                announceDocument(requestNumber, document);
+            } else {
+                connection.sendMessage(
+                        output -> writeResult(output, requestNumber, result), RequestNumber.getPriority(requestNumber));
+            }
+        }
+
+        /** Runs on any thread. */
+        private void announceDocument(int requestNumber, Fetched document) {
+            long bodyId = bodies.addBody(document.body(), () -> queueReturn(requestNumber));
+            if (bodyId != AnnouncedBodies.NO_BODY_ID) {
+                connection.sendMessage(
+                        output -> writeLargeResult(output, requestNumber, bodyId, document),
+                        RequestNumber.getPriority(requestNumber));
+            }
         }
 
         /** Runs on any thread. The executor learns of the links before it can find them in their document. */
@@ -276,19 +300,17 @@ final class RequestServer {
         }
 
         private void writeResult(ByteBuf output, int requestNumber, FetchResult result) {
-            int startIndex;
-            if (result instanceof Fetched document && document.body().length > BodyDownloader.CHUNK_BYTES) {
-                long bodyId = nextBodyId++;
-                announcedBodies.put(bodyId, document.body());
-                startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
-                output.writeLong(bodyId).writeInt(document.body().length);
-                codec.writeResult(output, document.withBody(NO_BODY, null), fetchContext.acceptedAtNanos());
-                // The history omits this frame.
-                codec.resetContentType();
-            } else {
-                startIndex = beginReply(output, Frames.RESULT, requestNumber);
-                codec.writeResult(output, result, fetchContext.acceptedAtNanos());
-            }
+            int startIndex = beginReply(output, Frames.RESULT, requestNumber);
+            codec.writeResult(output, result, fetchContext.acceptedAtNanos());
+            Frames.endFrame(output, startIndex);
+        }
+
+        private void writeLargeResult(ByteBuf output, int requestNumber, long bodyId, Fetched document) {
+            int startIndex = beginReply(output, Frames.LARGE_RESULT, requestNumber);
+            output.writeLong(bodyId).writeInt(document.body().length);
+            codec.writeResult(output, document.withBody(NO_BODY, null), fetchContext.acceptedAtNanos());
+            // The history omits this frame.
+            codec.resetContentType();
             Frames.endFrame(output, startIndex);
         }
 

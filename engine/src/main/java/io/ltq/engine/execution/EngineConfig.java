@@ -26,9 +26,6 @@ public record EngineConfig(
             Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16),
             LinkPriority.FAIR_SHARE);
 
-    /** Almost twice the 80 MB of a query that goes through 200,000 links: room for longer IRIs and other queries. */
-    private static final long BYTES_PER_EXPANSION_PERMIT = 150L << 20;
-
     /** Loading rows from the log, or encoding one, takes about three times their size, on any node that is asked. */
     private static final int QUERY_BYTES_PER_ROW_BYTE = 4;
 
@@ -48,10 +45,6 @@ public record EngineConfig(
     /** Returns the limit on all rows of a query as they are stored, and on each of them as JSON. */
     long getMaxRowBytes() {
         return maxQueryMemoryBytes / QUERY_BYTES_PER_ROW_BYTE;
-    }
-
-    int getExpansionPermitCount() {
-        return (int) Math.max(1, Math.min(maxTotalMemoryBytes / BYTES_PER_EXPANSION_PERMIT, Integer.MAX_VALUE));
     }
 
     /** Returns the bound on all bodies that wait for a parser. */

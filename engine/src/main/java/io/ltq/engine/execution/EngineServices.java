@@ -12,10 +12,19 @@ record EngineServices(
         EngineConfig config,
         LoaderResources loaderResources,
         EngineStatistics statistics,
+        ResumedQueries resumedQueries,
+        LogReadBudget logReadBudget,
         Supplier<? extends ScheduledExecutorService> queryThreads,
         LoadingCache<ScheduledExecutorService, SliceQueue> sliceQueues) {
     EngineServices withFetcher(DocumentFetcher fetcher) {
-        return new EngineServices(config, loaderResources.withFetcher(fetcher), statistics, queryThreads, sliceQueues);
+        return new EngineServices(
+                config,
+                loaderResources.withFetcher(fetcher),
+                statistics,
+                resumedQueries,
+                logReadBudget,
+                queryThreads,
+                sliceQueues);
     }
 
     TimeSource getTimeSource() {

@@ -54,6 +54,11 @@ public final class EngineStatistics {
         return parserWaitNanos.sum();
     }
 
+    /** Returns the number of queries that wait for the memory to take in a very large document. */
+    public int getPermitWaitingCount() {
+        return loaderResources.permits().getWaitingCount();
+    }
+
     /** Returns the size of the bodies that wait for a parser or a JSON-LD context. */
     public long getUnparsedBytes() {
         return loaderResources.bodyBudget().getUsedBytes();

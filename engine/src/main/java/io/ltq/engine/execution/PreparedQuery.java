@@ -13,6 +13,9 @@ import java.util.Objects;
 
 /** A validated request with its compiled plan and rule. Immutable; it may be started any number of times. */
 public final class PreparedQuery {
+    /** The syntax tree and plan of the densest text, a VALUES block of digits, take this much. */
+    private static final long BYTES_PER_CHARACTER = 100;
+
     private final QueryRequest request;
     private final QueryPlan plan;
     private final CompiledRule rule;
@@ -57,6 +60,11 @@ public final class PreparedQuery {
     /** Describes the compiled rule, and which operators stream or wait. */
     public String describePlan() {
         return rule.describeRule() + "\nOperators:\n" + plan.describeOperators().indent(2);
+    }
+
+    /** Estimates the heap of the syntax tree, the plan and the rule. */
+    long estimateRetainedBytes() {
+        return BYTES_PER_CHARACTER * request.query().length();
     }
 
     QueryPlan getPlan() {

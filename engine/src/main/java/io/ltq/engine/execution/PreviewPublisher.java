@@ -1,10 +1,12 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.QueryEvent;
+import io.ltq.api.RdfTerm;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.rdf.TermDictionary;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,12 +30,16 @@ final class PreviewPublisher {
     /** A preview is held and sent as a whole, so it ends before the row that would exceed this. */
     private static final long MAX_PREVIEW_BYTES = 8 << 20;
 
+    /** A map entry, a term and its strings, without their characters. */
+    private static final long BYTES_PER_CELL = 128;
+
     private final Evaluator evaluator;
     private final TermDictionary dictionary;
     private final QueryState state;
     private final SliceScheduler scheduler;
     private final QueryTimings timings;
     private int[][] publishedRows = new int[0][];
+    private long retainedBytes;
     private boolean isStale;
     private boolean isComputing;
     private long dueAtNanos;
@@ -52,6 +58,23 @@ final class PreviewPublisher {
         this.scheduler = scheduler;
         this.timings = timings;
         dueAtNanos = timings.getNowNanos();
+    }
+
+    /** Estimates the heap of {@code preview}. */
+    static long measurePreview(QueryEvent.Preview preview) {
+        long byteCount = 0;
+        for (Map<String, RdfTerm> row : preview.rows()) {
+            byteCount += BYTES_PER_CELL;
+            for (RdfTerm term : row.values()) {
+                String qualifier = term.datatype() != null ? term.datatype() : term.language();
+                byteCount += BYTES_PER_CELL + term.value().length() + (qualifier == null ? 0 : qualifier.length());
+            }
+        }
+        return byteCount;
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
     }
 
     void markStale() {
@@ -125,9 +148,11 @@ final class PreviewPublisher {
         if (!Arrays.deepEquals(rows, publishedRows)) {
             publishedRows = rows;
             List<String> variables = state.getAccepted().variables();
-            state.publishPreview(new QueryEvent.Preview(Arrays.stream(rows)
+            QueryEvent.Preview preview = new QueryEvent.Preview(Arrays.stream(rows)
                     .map(terms -> ResultRows.decodeBindings(variables, terms, 0, dictionary::decodeTerm))
-                    .toList()));
+                    .toList());
+            retainedBytes = measurePreview(preview);
+            state.publishPreview(preview);
         }
     }
 }

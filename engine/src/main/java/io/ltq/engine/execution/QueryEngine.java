@@ -52,12 +52,16 @@ public final class QueryEngine {
                         config.getMaxIndexingBytes(),
                         config.documentIndexCacheBytes(),
                         timeSource),
-                new ExpansionPermits(config.getExpansionPermitCount()),
+                new ExpansionPermits(config.maxTotalMemoryBytes()),
                 timeSource);
+        EngineStatistics statistics = new EngineStatistics(loaderResources);
+        ResumedQueries resumedQueries = new ResumedQueries(config, statistics);
         services = new EngineServices(
                 config,
                 loaderResources,
-                new EngineStatistics(loaderResources),
+                statistics,
+                resumedQueries,
+                new LogReadBudget(config, statistics, resumedQueries),
                 queryThreads,
                 Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(executor -> new SliceQueue()));
     }
@@ -124,6 +128,11 @@ public final class QueryEngine {
     /** Takes over a query and cancels it without a request, so that it ends over its pinned documents. */
     public CompletableFuture<QueryHandle> cancelInterruptedQuery(List<byte[]> records, QueryLog log) {
         return takeOverQuery(records, null, log);
+    }
+
+    /** Returns an empty reservation for the reading of one log, which the caller must close. */
+    public LogReadBudget.Reservation openLogReservation() {
+        return services.logReadBudget().openReservation();
     }
 
     public EngineStatistics getStatistics() {

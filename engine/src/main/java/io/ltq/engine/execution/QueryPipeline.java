@@ -69,6 +69,7 @@ final class QueryPipeline {
     /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
     private final boolean isLogOutdated;
 
+    private final long restorationBytes;
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
@@ -88,7 +89,9 @@ final class QueryPipeline {
         evaluator =
                 query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
         isLogOutdated = logged.isOutdated();
+        long initialBytes = evaluator.getRetainedBytes();
         logged.rows().forEach(row -> requireLoggedRows(evaluator.restoreRow(row.terms(), row.sortKey()) == row.rank()));
+        restorationBytes = evaluator.getRetainedBytes() - initialBytes;
         TraversalPlan plan = new TraversalPlan(
                 query.getRule(),
                 query.getRequest().maxDocuments(),
@@ -189,12 +192,24 @@ final class QueryPipeline {
         return phase == Phase.FINISHED;
     }
 
+    /** Returns the size of the evaluator's copy of the rows that earlier executors have logged. */
+    long getRestorationBytes() {
+        return restorationBytes;
+    }
+
+    /** See {@link Traversal#resizePermit}. */
+    void resizePermit(long expectedBytes) {
+        traversal.resizePermit(expectedBytes);
+    }
+
     long takeParserCpuNanos() {
         return traversal.takeParserCpuNanos();
     }
 
     ExecutionSnapshot takeSnapshot() {
-        long workingBytes = dictionary.getRetainedBytes()
+        long workingBytes = context.query().estimateRetainedBytes()
+                + previews.getRetainedBytes()
+                + dictionary.getRetainedBytes()
                 + traversal.getRetainedBytes()
                 + evaluator.getRetainedBytes()
                 + context.committer().getPendingBytes();

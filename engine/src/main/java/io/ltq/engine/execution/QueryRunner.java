@@ -31,6 +31,9 @@ final class QueryRunner implements QueryState.Control {
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_ROUNDS_PER_SLICE = 8;
 
+    /** What an ordinary document adds to a query that goes through a hub, with room for longer IRIs. */
+    private static final long BYTES_PER_PENDING_DOCUMENT = 2048;
+
     private final EngineServices services;
     private final QueryLog log;
     private final QueryState state;
@@ -62,7 +65,7 @@ final class QueryRunner implements QueryState.Control {
         committer = new ResultCommitter(
                 log, state, logged.dictionary(), services.config().getMaxRowBytes(), scheduler::wakeUp);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));
-        account = new ResourceAccount(services.config(), services.statistics());
+        account = new ResourceAccount(services);
     }
 
     /** Starts a query whose log is empty. Traversal overlaps with the append of the request. */
@@ -73,6 +76,7 @@ final class QueryRunner implements QueryState.Control {
     /** Continues a query after its earlier executors. With {@code isCancelled}, it sends no request. */
     CompletableFuture<QueryHandle> resumeQuery(boolean isCancelled) {
         isResumed = true;
+        account.markResumed(state.getAccepted().id(), this::requestAbandonment);
         isCancelRequested = isCancelled;
         return startSlices();
     }
@@ -104,6 +108,7 @@ final class QueryRunner implements QueryState.Control {
             context.timings().startSlice();
             if (pipeline == null) {
                 pipeline = createPipeline();
+                account.setRestorationBytes(pipeline.getRestorationBytes());
             }
             pipeline.startSlice();
             boolean isPaused = !isCancelRequested && pipeline.pauseIfThrottled();
@@ -164,13 +169,16 @@ final class QueryRunner implements QueryState.Control {
         boolean hasWork = running.finishSlice(isCancelRequested);
         ExecutionSnapshot snapshot = running.takeSnapshot();
         account.recordParserTime(running.takeParserCpuNanos());
-        state.publishSnapshot(
-                account.recordSlice(timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes()));
+        state.publishSnapshot(account.recordSlice(
+                timings.getNowNanos() - sliceStartNanos, snapshot, state.getRetainedBytes(snapshot)));
         if (running.isFinished()) {
             commitEnding(running.buildEnding(services.getTimeSource().getEpochMillis()));
             return false;
         }
         account.checkLimits(state.getRows().getRetainedBytes());
+        if (!hasWork) {
+            running.resizePermit(state.getRetainedBytes() + BYTES_PER_PENDING_DOCUMENT * snapshot.pendingCount());
+        }
         return hasWork;
     }
 

@@ -216,11 +216,16 @@ final class QueryState implements QueryHandle {
 
     @Override
     public long getRetainedBytes() {
+        return getRetainedBytes(snapshot);
+    }
+
+    /** Returns the size that the query has once {@code newSnapshot} is published. */
+    long getRetainedBytes(ExecutionSnapshot newSnapshot) {
         QueryEnding current = ending;
         int endingBytes = current == null
                 ? 0
                 : current.manifest().length + current.executionDescription().length();
-        return headerBytes + rows.getRetainedBytes() + snapshot.workingBytes() + endingBytes;
+        return headerBytes + rows.getRetainedBytes() + newSnapshot.workingBytes() + endingBytes;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.Outcome;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Adds one query's usage to the engine's statistics and enforces its limits. Confined to the query's thread. */
 final class ResourceAccount {
@@ -18,13 +19,28 @@ final class ResourceAccount {
 
     private final EngineConfig config;
     private final EngineStatistics statistics;
+    private final ResumedQueries resumedQueries;
+    private ResumedQueries.@Nullable Entry resumedEntry;
     private ExecutionSnapshot snapshot = ExecutionSnapshot.EMPTY;
     private long retainedBytes;
 
-    ResourceAccount(EngineConfig config, EngineStatistics statistics) {
-        this.config = config;
-        this.statistics = statistics;
+    /** The part of {@link #retainedBytes} that only a resumed query needs. Its own limit does not count that part. */
+    private long restorationBytes;
+
+    ResourceAccount(EngineServices services) {
+        config = services.config();
+        statistics = services.statistics();
+        resumedQueries = services.resumedQueries();
         statistics.runningQueryCount.incrementAndGet();
+    }
+
+    /** Must precede the first slice. {@code abandonAction} runs, on any thread, if the node has no room for the query. */
+    void markResumed(String queryId, Runnable abandonAction) {
+        resumedEntry = resumedQueries.addQuery(queryId, abandonAction);
+    }
+
+    void setRestorationBytes(long byteCount) {
+        restorationBytes = byteCount;
     }
 
     /** Charges CPU time that the query's documents took in the parser pool. */
@@ -41,9 +57,8 @@ final class ResourceAccount {
         statistics.cpuNanos.add(chargedNanos);
         statistics.documentsRead.add((long) newSnapshot.getCount(Outcome.READ) - snapshot.getCount(Outcome.READ));
         statistics.documentsPending.add((long) newSnapshot.pendingCount() - snapshot.pendingCount());
-        statistics.retainedBytes.addAndGet(newRetainedBytes - retainedBytes);
+        setRetainedBytes(newRetainedBytes);
         snapshot = newSnapshot.withCpuNanos(snapshot.cpuNanos() + chargedNanos);
-        retainedBytes = newRetainedBytes;
         return snapshot;
     }
 
@@ -56,17 +71,20 @@ final class ResourceAccount {
                     "the query's rows need more than " + maxRowBytes
                             + " bytes of memory; look for a cross product, or add a LIMIT");
         }
-        if (retainedBytes > config.maxQueryMemoryBytes()) {
+        if (retainedBytes - restorationBytes > config.maxQueryMemoryBytes()) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the query needs more than " + config.maxQueryMemoryBytes()
                             + " bytes of memory; look for a cross product, or lower maxDocuments");
         }
-        if (exceedsShareOfTotal()) {
-            throw new LtqException(
-                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "the node's queries need more than " + config.maxTotalMemoryBytes()
-                            + " bytes of memory, and this one, with " + retainedBytes + ", is among the largest");
+        if (statistics.getRetainedBytes() > config.maxTotalMemoryBytes()) {
+            resumedQueries.abandonExcessQueries();
+            if (resumedEntry == null && exceedsShareOfTotal()) {
+                throw new LtqException(
+                        ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                        "the node's queries need more than " + config.maxTotalMemoryBytes()
+                                + " bytes of memory, and this one, with " + retainedBytes + ", is among the largest");
+            }
         }
         if (snapshot.cpuNanos() > config.maxQueryCpuTime().toNanos()) {
             throw new LtqException(
@@ -78,20 +96,32 @@ final class ResourceAccount {
     /** Removes the query's memory and pending documents from the statistics. No slice may be recorded afterwards. */
     void releaseUsage() {
         statistics.documentsPending.add(-snapshot.pendingCount());
-        statistics.retainedBytes.addAndGet(-retainedBytes);
+        setRetainedBytes(0);
         snapshot = ExecutionSnapshot.EMPTY;
-        retainedBytes = 0;
     }
 
     void close() {
         releaseUsage();
         statistics.runningQueryCount.decrementAndGet();
+        if (resumedEntry != null) {
+            resumedQueries.removeQuery(resumedEntry);
+        }
+    }
+
+    private void setRetainedBytes(long byteCount) {
+        if (resumedEntry == null) {
+            statistics.retainedBytes.addAndGet(byteCount - retainedBytes);
+        } else {
+            resumedQueries.recordUsage(resumedEntry, byteCount, restorationBytes);
+        }
+        retainedBytes = byteCount;
     }
 
     private boolean exceedsShareOfTotal() {
-        long totalBytes = statistics.getRetainedBytes();
+        ResumedQueries.Usage submitted = resumedQueries.measureSubmittedQueries();
+        long totalBytes = submitted.retainedBytes();
         double factor = retainedBytes > LARGE_QUERY_BYTES ? 1 : MAX_OVERCOMMIT_FACTOR;
         return totalBytes > factor * config.maxTotalMemoryBytes()
-                && retainedBytes >= totalBytes / statistics.getRunningQueryCount();
+                && retainedBytes >= totalBytes / submitted.queryCount();
     }
 }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the records that the successive executors of one query wrote with {@link RecordWriter}. */
@@ -20,12 +21,15 @@ public final class RecordReader {
     private final Consumer<LoggedQuery.Row> rowConsumer;
     private final Int2IntOpenHashMap termsByLoggedId = new Int2IntOpenHashMap();
     private final List<PinnedDocument> pinnedDocuments = new ArrayList<>();
+    private final LongConsumer sizeListener;
+    private long pinnedTripleBytes;
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
     private boolean isOutdated;
 
-    private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer) {
+    private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.dictionary = dictionary;
         this.rowConsumer = rowConsumer;
     }
@@ -37,10 +41,15 @@ public final class RecordReader {
      *     format version, which another node may be able to read
      */
     public static LoggedQuery readRecords(List<byte[]> records) {
-        RecordReader reader = new RecordReader(new TermDictionary(), row -> {});
+        return readRecords(records, byteCount -> {});
+    }
+
+    /** Decodes a log, and passes the size of the result so far to {@code sizeListener}, which may throw to stop it. */
+    public static LoggedQuery readRecords(List<byte[]> records, LongConsumer sizeListener) {
+        RecordReader reader = new RecordReader(new TermDictionary(), row -> {}, sizeListener);
         records.forEach(reader::readRecord);
-        return reader.buildQuery(
-                consumer -> records.forEach(new RecordReader(reader.dictionary, consumer)::readRecord));
+        return reader.buildQuery(consumer ->
+                records.forEach(new RecordReader(reader.dictionary, consumer, byteCount -> {})::readRecord));
     }
 
     private LoggedQuery buildQuery(LoggedQuery.RowSource rows) {
@@ -75,12 +84,23 @@ public final class RecordReader {
                 rowConsumer.accept(new LoggedQuery.Row(input.readUnsignedInt(), readTerms(input), readTerms(input)));
             case RecordFormat.PIN ->
                 pinnedDocuments.add(
-                        new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTerms(input)));
+                        new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTriples(input)));
             case RecordFormat.ENDING ->
                 ending = new QueryEnding(
                         input.readJson(QueryEvent.class), input.readSigned(), input.readString(), input.readBytes());
             default -> throw new IllegalArgumentException("unknown item tag " + tag + " in a log record");
         }
+    }
+
+    private int[] readTriples(ByteReader input) {
+        int[] triples = readTerms(input);
+        pinnedTripleBytes += (long) Integer.BYTES * triples.length;
+        reportSize();
+        return triples;
+    }
+
+    private void reportSize() {
+        sizeListener.accept(dictionary.getRetainedBytes() + pinnedTripleBytes);
     }
 
     private int[] readTerms(ByteReader input) {
@@ -97,6 +117,7 @@ public final class RecordReader {
         if ((reference & 1) != 0) {
             lastDefinedTerm = input.readFrontCoded(lastDefinedTerm);
             termsByLoggedId.put(loggedId, dictionary.internEncoded(lastDefinedTerm, 0, lastDefinedTerm.length));
+            reportSize();
         }
         int term = termsByLoggedId.getOrDefault(loggedId, NONE);
         if (term == NONE && loggedId != NONE) {

@@ -288,6 +288,11 @@ public final class Traversal {
                 + loader.getRetainedBytes();
     }
 
+    /** Sets the expansion permit, if any, to the size that the query is expected to reach. Requires that it has no work. */
+    public void resizePermit(long expectedBytes) {
+        loader.resizePermit(expectedBytes);
+    }
+
     /** Releases the fetch session and the expansion permit. */
     public void close() {
         stopFetching(Reason.CANCELLED);

@@ -119,6 +119,50 @@ class ResourceLimitTest {
     }
 
     @Test
+    void chargesPreviewToItsQuery() {
+        simulation.getWeb().setDelayMillis(path -> path.equals("slow") ? 2_000 : 10);
+        String sparql = "SELECT * { <me> :n ?a, ?b " + joinNumbers("BIND(?a AS ?v%d)", " ", 15)
+                + " OPTIONAL { <slow> :n ?c } }";
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest(sparql).setPreviewRows(10_000), log);
+
+        simulation.getScheduler().advanceMillis(1_000);
+
+        assertThat(query.getPreview().rows().size()).isGreaterThan(5_000);
+        assertThat(simulation.getEngine().getStatistics().getRetainedBytes()).isGreaterThan(15 << 20);
+    }
+
+    @Test
+    void chargesCompiledQueryUntilItStops() {
+        simulation.getWeb().setDelayMillis(path -> 2_000);
+        QueryHandle query = simulation.startQuery(
+                Simulation.createRequest("ASK { <me> :n ?n VALUES ?n { " + "1 ".repeat(100_000) + "} }"), log);
+
+        simulation.getScheduler().advanceMillis(1_000);
+
+        assertThat(simulation.getEngine().getStatistics().getRetainedBytes()).isGreaterThan(15 << 20);
+        simulation.awaitResult(query.getStopFuture());
+        assertThat(query.getRetainedBytes()).isLessThan(1 << 20);
+    }
+
+    @Test
+    void waitingQueriesKeepOnlyTheExpansionMemoryThatTheyNeed() {
+        simulation.getWeb().putTurtle("list", "<list> :n " + joinNumbers("%d", ", ", 51_000) + " .");
+        simulation.getWeb().setDelayMillis(path -> path.equals("slow") ? 8_000 : 10);
+        for (int index = 0; index < 5; index++) {
+            simulation.startQuery(
+                    Simulation.createRequest("SELECT (COUNT(*) AS ?count) { <list> :n ?n OPTIONAL { <slow> :m ?m } }"),
+                    simulation.createLog());
+        }
+        QueryHandle query =
+                simulation.startQuery(Simulation.createRequest("SELECT (COUNT(*) AS ?count) { <list> :n ?n }"), log);
+
+        simulation.getScheduler().advanceMillis(2_000);
+
+        assertThat(query.getTerminalEvent()).isInstanceOf(QueryEvent.End.class);
+    }
+
+    @Test
     void failsOnRowThatRepeatsLongTerm() {
         String bindings =
                 "BIND('" + "\\b".repeat(100_000) + "' AS ?text) " + joinNumbers("BIND(?text AS ?v%d)", " ", 100);

@@ -105,7 +105,11 @@ final class AdmissionPolicy {
         }
 
         private double getPressure() {
-            return isOverloaded() ? 1 : Math.min(1, takenWork / getBurstWork() / Math.min(1, getRelativeSpeed()));
+            return isOverloaded() ? 1 : getUsedBurst();
+        }
+
+        private double getUsedBurst() {
+            return Math.min(1, takenWork / getBurstWork() / Math.min(1, getRelativeSpeed()));
         }
 
         private @Nullable Refusal findRefusal() {
@@ -145,7 +149,7 @@ final class AdmissionPolicy {
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
     private double idlePeerRate;
 
-    private LoadReport cluster = new LoadReport(0, 0, 0, Load.NONE, Load.NONE);
+    private LoadReport cluster = new LoadReport(0, 0, 0, 0, Load.NONE, Load.NONE);
 
     AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
         this.coreCount = coreCount;
@@ -274,11 +278,12 @@ final class AdmissionPolicy {
     }
 
     synchronized LoadReport createReport() {
-        double throttledWork = throttledRate.getMean() * FLIGHT_SECONDS;
+        double throttledWork = Math.max(0, throttledRate.getMean()) * FLIGHT_SECONDS;
         return new LoadReport(
                 (float) Math.min(1, Math.max(0, utilization.getMean())),
                 (float) sample.delaySeconds(),
                 (float) window.getSize(),
+                (float) background.getUsedBurst(),
                 new Load((float) inFlight.getCompetingWork(false), (float) foreground.getPressure()),
                 new Load((float) (throttledWork + (double) inFlight.getCompetingWork(true)), (float)
                         background.getPressure()));

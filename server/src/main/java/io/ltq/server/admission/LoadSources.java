@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  * @param backlogDelayNanos how long requests for this node's pods wait before a network loop accepts them
  * @param parserWaitNanos the running total, over all queries, of the time that their bodies have waited for a thread
  * @param backlogExtent whose requests wait for this node's connections or body buffers
- * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection or a body buffer, which one provider can cause
+ * @param poolDelayedQueryCount this node's overdue queries that have waited for a connection or a body buffer, and
+ *     those that wait for an expansion permit. One provider or user can cause these waits
  * @param memoryUtilization the used share of the memory for running queries
  */
 public record LoadSources(

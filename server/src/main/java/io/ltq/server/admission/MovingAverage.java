@@ -10,7 +10,11 @@ final class MovingAverage {
         mean = initialMean;
     }
 
+    /** Ignores a {@code value} that is not finite, such as a rate over an empty interval, since it would never decay. */
     void addSample(double value, double durationSeconds) {
+        if (!Double.isFinite(value)) {
+            return;
+        }
         double previousMean = mean;
         mean = value + (previousMean - value) * Math.exp(-durationSeconds / timeConstantSeconds);
     }

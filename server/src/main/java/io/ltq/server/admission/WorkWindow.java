@@ -23,6 +23,9 @@ final class WorkWindow {
 
     private static final double MIN_SIZE_PER_CORE = 3_000;
 
+    /** Far above what any core carries. From here, overload brings the size back within seconds. */
+    private static final double MAX_SIZE_PER_CORE = 300_000;
+
     /** About the fill at which admission limits the rate of homepages; see {@link AdmissionPolicy#REFILL_SECONDS}. */
     private static final double LIMITING_FILL = 0.7;
 
@@ -45,6 +48,7 @@ final class WorkWindow {
 
     private final double initialSize;
     private final double minSize;
+    private final double maxSize;
     private final double maxUtilization;
     private final MovingAverage baselineSeconds = new MovingAverage(CONVERGENCE_SECONDS, 0);
     private double size;
@@ -56,6 +60,7 @@ final class WorkWindow {
     WorkWindow(int coreCount, double maxUtilization) {
         initialSize = INITIAL_SIZE_PER_CORE * coreCount;
         minSize = MIN_SIZE_PER_CORE * coreCount;
+        maxSize = MAX_SIZE_PER_CORE * coreCount;
         this.maxUtilization = maxUtilization;
         size = initialSize;
     }
@@ -72,8 +77,7 @@ final class WorkWindow {
         double load = Math.max(delayLoad, cluster.utilization() / maxUtilization);
         secondsSinceDecrease = load > 1 ? 0 : secondsSinceDecrease + intervalSeconds;
         // Short queries are limited by their rate while little of their work is in flight.
-        double fill = Math.max(
-                cluster.background().work() / size, cluster.background().pressure());
+        double fill = Math.max(cluster.background().work() / size, cluster.usedBurst());
         double changePerSecond = -DECAY_PER_SECOND;
         if (load > 1) {
             changePerSecond = -MAX_DECREASE_PER_SECOND * (1 - 1 / load);
@@ -86,7 +90,7 @@ final class WorkWindow {
         }
         size += (cluster.windowSize() - size) * Math.min(1, intervalSeconds / CONVERGENCE_SECONDS);
         // A pause of this process makes one interval long, and says nothing about the rest of it.
-        size = Math.max(minSize, size * Math.exp(changePerSecond * Math.min(1, intervalSeconds)));
+        size = Math.max(minSize, Math.min(maxSize, size * Math.exp(changePerSecond * Math.min(1, intervalSeconds))));
     }
 
     /** Returns the delay at which the size stops growing. */

@@ -6,7 +6,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.membership.Membership;
-import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Identity;
 import java.util.Map;
@@ -128,17 +128,20 @@ public final class QueryDirectory {
                 // Recovery fences the writer, which a node with an outdated member list must not do.
                 cluster.readiness().requireReady();
             }
+            LogReadBudget.Reservation memory = launcher.openLogReservation();
             return cluster.logStore()
-                    .recoverRecords(lookup.queryId(), writer)
-                    .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log), workers);
+                    .recoverRecords(lookup.queryId(), writer, memory::addRecordBytes)
+                    .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log, memory), workers)
+                    .whenComplete((location, failure) -> memory.close());
         });
     }
 
-    private CompletableFuture<QueryLocation> resolveStoppedQuery(Lookup lookup, LogWriter writer, RecoveredLog log) {
+    private CompletableFuture<QueryLocation> resolveStoppedQuery(
+            Lookup lookup, LogWriter writer, RecoveredLog log, LogReadBudget.Reservation memory) {
         if (log.records().isEmpty()) {
             throw createNotFound();
         }
-        QueryHandle query = QueryEngine.readQuery(log.records());
+        QueryHandle query = memory.readQuery(log.records());
         QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
 
         if (!localQueries.retainLoggedQuery(logged, log.age()) || !isOwnedBy(query, lookup.identity())) {
@@ -148,6 +151,7 @@ public final class QueryDirectory {
             return CompletableFuture.completedFuture(logged);
         }
         cluster.readiness().requireReady();
+        memory.requireRoomForTakeover(query);
         return launcher.takeOverQuery(query, writer, lookup.identity(), lookup.intent())
                 .thenApply(resumed -> new QueryLocation.Local(
                         resumed, cluster.membership().getSelf().nodeId()));

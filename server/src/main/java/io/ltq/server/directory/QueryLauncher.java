@@ -6,6 +6,7 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
@@ -80,6 +81,10 @@ public final class QueryLauncher {
                 }
             });
         });
+    }
+
+    LogReadBudget.Reservation openLogReservation() {
+        return engine.openLogReservation();
     }
 
     /** Claims an interrupted query of {@code identity} from {@code writer}, and resumes or cancels it. */

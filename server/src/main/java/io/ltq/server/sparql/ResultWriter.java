@@ -8,7 +8,6 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
 import java.io.OutputStream;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,11 +107,11 @@ public final class ResultWriter {
 
     /** Jena's XML writer copies a datatype into its attribute unescaped, with which a pod could add rows. */
     private static Map<String, RdfTerm> escapeXmlDatatypes(Map<String, RdfTerm> row) {
-        Map<String, RdfTerm> escapedRow = new HashMap<>(row);
-        escapedRow.replaceAll((variable, term) -> term.datatype() == null
-                ? term
-                : RdfTerm.ofLiteral(term.value(), Util.substituteStandardEntities(term.datatype()), null));
-        return escapedRow;
+        return RowEscaping.escapeTerms(
+                row,
+                term -> term.datatype() == null
+                        ? term
+                        : RdfTerm.ofLiteral(term.value(), Util.substituteStandardEntities(term.datatype()), null));
     }
 
     private static Binding toBinding(Map<String, RdfTerm> row) {

@@ -1,7 +1,6 @@
 package io.ltq.server.sparql;
 
 import io.ltq.api.RdfTerm;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -15,10 +14,8 @@ public final class SpreadsheetFormulas {
 
     /** Returns {@code row} for CSV, with an apostrophe before each value that is a formula. */
     public static Map<String, RdfTerm> escapeRow(Map<String, RdfTerm> row) {
-        Map<String, RdfTerm> escapedRow = new HashMap<>(row);
-        escapedRow.replaceAll(
-                (variable, term) -> isFormula(term.value()) ? RdfTerm.ofLiteral("'" + term.value(), null, null) : term);
-        return escapedRow;
+        return RowEscaping.escapeTerms(
+                row, term -> isFormula(term.value()) ? RdfTerm.ofLiteral("'" + term.value(), null, null) : term);
     }
 
     static boolean isFormula(String cell) {

@@ -1,6 +1,7 @@
 package io.ltq.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.ltq.api.QueryRequest;
 import java.util.ArrayDeque;
@@ -45,6 +46,29 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("bob")).isNull();
         policy.releaseTicket(ticket, false);
         assertThat(tryAdmitQuery("bob")).isNotNull();
+    }
+
+    @Test
+    void keepsWindowWhileMemoryCausesRefusals() {
+        float initialSize = policy.createReport().windowSize();
+        IntStream.range(0, 10_000).forEach(index -> recordSample(0.1, 0, 0.6));
+        assertThat(policy.createReport().windowSize()).isCloseTo(initialSize, withinPercentage(5));
+    }
+
+    @Test
+    void boundsWindowThatPeerReports() {
+        float initialSize = policy.createReport().windowSize();
+        LoadReport report = new LoadReport(0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
+        IntStream.range(0, 1_000)
+                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false), List.of(report)));
+        assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);
+    }
+
+    @Test
+    void reportsValidLoadAfterEmptyInterval() {
+        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false), List.of());
+        recordSample(0.1, 0, 0);
+        assertThat(LoadReport.decodeBytes(policy.createReport().encodeBytes())).isNotNull();
     }
 
     @Test

@@ -110,7 +110,7 @@ final class SimulatedNode {
                 podFetcher::getBacklogDelayNanos,
                 engine.getStatistics()::getParserWaitNanos,
                 podFetcher::getBacklogExtent,
-                fetcher::countPoolDelayedQueries,
+                () -> fetcher.countPoolDelayedQueries() + engine.getStatistics().getPermitWaitingCount(),
                 () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
         admission = new AdmissionController(
                 loadSources, 1, new Machine(CORE_COUNT, createCpuMonitor(), process, process.createThread(), random));

@@ -18,7 +18,7 @@ final class EntryPacker {
 
     /** Holds the manifest of a typical homepage, and is below the smallest size that G1 treats as humongous. */
     static final int MAX_CHUNK_BYTES = 500 * 1024;
-    /** The pointers per chunk, and so the entries that a reader fetches per round trip. */
+    /** The pointers per chunk, and so the entries that a reader can fetch without waiting for one of them. */
     static final int MAX_POINTER_COUNT = 32;
 
     /** An entry, with the futures to complete once it and all earlier entries are durable. */

@@ -6,13 +6,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.LogFailures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
 /** Reads one log from a shared ledger, with or without stopping its writer. Thread-safe; methods block. */
@@ -21,6 +24,9 @@ public final class LogReader {
     private static final int CLOSE_POLL_COUNT = 20;
 
     private static final int MAX_CACHED_BYTES = 32 << 20;
+
+    /** Bounds what one reader holds before it knows, and so can report, the size: 4 MB. */
+    private static final int MAX_BATCH_ENTRY_COUNT = 8;
 
     private record EntryKey(long ledgerId, int entryId) {}
 
@@ -46,8 +52,9 @@ public final class LogReader {
      * Returns all records that the log will ever have. The ledger is fenced only if the writer has not closed the log.
      *
      * @param isOwnLog whether this process is the writer, and so may just have closed the log
+     * @param sizeListener receives the size of each chunk that is read, and may throw to stop the read
      */
-    public LogContent recoverRecords(LogLocation location, boolean isOwnLog) {
+    public LogContent recoverRecords(LogLocation location, boolean isOwnLog, LongConsumer sizeListener) {
         Optional<SlotScanner> closedLog = findClosedLog(location);
         for (int poll = 0; isOwnLog && closedLog.isEmpty() && poll < CLOSE_POLL_COUNT; poll++) {
             Uninterruptibles.sleepUninterruptibly(ClusterTimes.RETRY_INTERVAL);
@@ -55,7 +62,7 @@ public final class LogReader {
         }
         return closedLog
                 .orElseGet(() -> createScanner(recoverLedger(location.ledgerId()), location))
-                .scanLog();
+                .scanLog(sizeListener);
     }
 
     private Optional<SlotScanner> findClosedLog(LogLocation location) {
@@ -79,10 +86,15 @@ public final class LogReader {
                 entryIds -> readEntries(ledger, entryIds), Math.toIntExact(lastEntryId), location.slot());
     }
 
-    private List<Entry> readEntries(ReadHandle ledger, int[] entryIds) {
-        List<CompletableFuture<Entry>> reads = IntStream.of(entryIds)
-                .mapToObj(id ->
-                        entryCache.get(new EntryKey(ledger.getId(), id), (key, executor) -> readEntry(ledger, id)))
+    /** Reads each batch when the iteration reaches it. */
+    private Iterable<Entry> readEntries(ReadHandle ledger, int[] entryIds) {
+        return Iterables.concat(Lists.transform(
+                Lists.partition(Ints.asList(entryIds), MAX_BATCH_ENTRY_COUNT), batch -> readBatch(ledger, batch)));
+    }
+
+    private List<Entry> readBatch(ReadHandle ledger, List<Integer> entryIds) {
+        List<CompletableFuture<Entry>> reads = entryIds.stream()
+                .map(id -> entryCache.get(new EntryKey(ledger.getId(), id), (key, executor) -> readEntry(ledger, id)))
                 .map(read -> read.thenApply(Entry::decodeEntry))
                 .toList();
         return LogFailures.awaitResults("read ledger " + ledger.getId(), reads);

@@ -4,11 +4,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Collects the records of one log from the entries that contain its chunks, and reads no others. Methods block. */
 final class SlotScanner {
-    private final Function<int[], List<Entry>> entryReader;
+    private final Function<int[], Iterable<Entry>> entryReader;
     private final int slot;
     private final Entry lastEntry;
 
@@ -17,7 +18,7 @@ final class SlotScanner {
      *
      * @param entryReader returns the entries with the given ids, in their order
      */
-    SlotScanner(Function<int[], List<Entry>> entryReader, int lastEntryId, int slot) {
+    SlotScanner(Function<int[], Iterable<Entry>> entryReader, int lastEntryId, int slot) {
         this.entryReader = entryReader;
         this.slot = slot;
         lastEntry = readEntry(lastEntryId);
@@ -28,29 +29,29 @@ final class SlotScanner {
         return lastEntry.isClosed(slot);
     }
 
-    LogContent scanLog() {
+    /** {@code sizeListener} receives the size of each chunk before it is kept. */
+    LogContent scanLog(LongConsumer sizeListener) {
         int entryId = lastEntry.getLastEntryId(slot);
-        return new LogContent(scanRecords(), readEntry(entryId).timestampMillis());
+        return new LogContent(scanRecords(sizeListener), readEntry(entryId).timestampMillis());
     }
 
     private Entry readEntry(int entryId) {
         return entryId < 0
                 ? new Entry(new int[0], List.of(), Entry.NO_TIMESTAMP)
-                : entryReader.apply(new int[] {entryId}).get(0);
+                : entryReader.apply(new int[] {entryId}).iterator().next();
     }
 
     List<byte[]> scanRecords() {
+        return scanRecords(byteCount -> {});
+    }
+
+    private List<byte[]> scanRecords(LongConsumer sizeListener) {
         List<Entry.Chunk> chunks = new ArrayList<>();
         int[] entryIds = IntStream.of(lastEntry.getLastEntryId(slot))
                 .filter(id -> id >= 0)
                 .toArray();
         while (entryIds.length > 0) {
-            chunks.addAll(
-                    0,
-                    entryReader.apply(entryIds).stream()
-                            .flatMap(entry -> entry.chunks().stream())
-                            .filter(chunk -> chunk.slot() == slot)
-                            .toList());
+            chunks.addAll(0, readChunks(entryIds, sizeListener));
             entryIds = chunks.get(0).earlierEntryIds();
         }
         List<byte[]> records = new ArrayList<>();
@@ -62,6 +63,24 @@ final class SlotScanner {
             }
         }
         return records;
+    }
+
+    /** Copies the chunks, because a slice would keep the other logs' parts of its entry in memory. */
+    private List<Entry.Chunk> readChunks(int[] entryIds, LongConsumer sizeListener) {
+        List<Entry.Chunk> chunks = new ArrayList<>();
+        for (Entry entry : entryReader.apply(entryIds)) {
+            for (Entry.Chunk chunk : entry.chunks()) {
+                if (chunk.slot() == slot) {
+                    sizeListener.accept(chunk.data().remaining());
+                    chunks.add(new Entry.Chunk(
+                            slot,
+                            chunk.isLast(),
+                            chunk.earlierEntryIds(),
+                            ByteBuffer.wrap(joinChunks(List.of(chunk)))));
+                }
+            }
+        }
+        return chunks;
     }
 
     private static byte[] joinChunks(List<Entry.Chunk> chunks) {

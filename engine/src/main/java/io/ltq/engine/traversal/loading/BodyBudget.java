@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the bodies that wait on one node for a parser or a context. A body's size is unknown when it is requested, so
+ * Bounds the bodies that wait on one node, as for a parser or a context. A body's size is unknown when it is requested, so
  * backpressure has two stages: a query that holds or expects a quarter of the budget sends no requests, and a body that
  * arrives beyond half of it, or beyond the whole for the node, is dropped and requested once more after its space is
  * reserved.
@@ -46,7 +46,7 @@ public final class BodyBudget {
         return usedBytes;
     }
 
-    Account openAccount() {
+    public Account openAccount() {
         return new Account();
     }
 
@@ -78,7 +78,7 @@ public final class BodyBudget {
     }
 
     /** The bodies of one query, by request id. */
-    final class Account {
+    public final class Account {
         private final Int2ObjectMap<Hold> holds = new Int2ObjectOpenHashMap<>();
         private final Queue<Waiter> waiters = new ArrayDeque<>();
         private final WaitTimer waitTimer = new WaitTimer(timeSource);
@@ -87,7 +87,7 @@ public final class BodyBudget {
         private boolean isClosed;
 
         /** Holds {@code body} if it fits, or if the request already has a hold or a reservation. */
-        boolean tryHoldBody(int requestId, byte[] body) {
+        public boolean tryHoldBody(int requestId, byte[] body) {
             synchronized (BodyBudget.this) {
                 boolean isShared = holderCounts.containsKey(body);
                 boolean fits = isShared || (hasRoom(body.length) && hasNodeRoom(body.length));
@@ -103,7 +103,7 @@ public final class BodyBudget {
         }
 
         /** Runs {@code action}, which must not block, on any thread once {@code byteCount} bytes are reserved. */
-        void reserveBytes(int requestId, int byteCount, Runnable action) {
+        public void reserveBytes(int requestId, int byteCount, Runnable action) {
             synchronized (BodyBudget.this) {
                 if (!isClosed) {
                     waiters.add(new Waiter(requestId, byteCount, action));
@@ -115,7 +115,7 @@ public final class BodyBudget {
         }
 
         /** Releases the hold or reservation of {@code requestId}, if it has one. */
-        void releaseRequest(int requestId) {
+        public void releaseRequest(int requestId) {
             synchronized (BodyBudget.this) {
                 if (removeHold(requestId)) {
                     grantReservations();
@@ -137,17 +137,28 @@ public final class BodyBudget {
         }
 
         /** Returns the time that the query has lost because other queries held space of its share that it needed. */
-        long getWaitNanos() {
+        public long getWaitNanos() {
             return waitTimer.getTotalNanos();
         }
 
         void close() {
+            closeAccount(true);
+        }
+
+        /** Releases the reservations and refuses further bodies. Those that are held stay until {@link #releaseRequest}. */
+        public void stopHolding() {
+            closeAccount(false);
+        }
+
+        private void closeAccount(boolean releasesBodies) {
             synchronized (BodyBudget.this) {
                 isClosed = true;
                 waiters.clear();
                 waitingAccounts.remove(this);
                 for (int requestId : holds.keySet().toIntArray()) {
-                    removeHold(requestId);
+                    if (releasesBodies || holds.get(requestId).body() == null) {
+                        removeHold(requestId);
+                    }
                 }
                 grantReservations();
             }

@@ -55,7 +55,8 @@ final class BodyLoader {
         queryThread = requester.getCompletions();
         pool = resources.parserPool();
         poolClient = pool.openClient();
-        indexReader = new IndexedDocumentReader(projection, resources, queryThread, listener, poolClient::releaseIndex);
+        indexReader = new IndexedDocumentReader(
+                projection, resources, fetchContext.user(), queryThread, listener, poolClient::releaseIndex);
     }
 
     /** The listener receives the outcome now, when the parser's batch is finished, or from a later task. */
@@ -92,6 +93,10 @@ final class BodyLoader {
     void stopLoading() {
         indexReader.discardCopies();
         poolClient.close();
+    }
+
+    void resizePermit(long expectedBytes) {
+        indexReader.resizePermit(expectedBytes);
     }
 
     void releasePermit() {

@@ -190,6 +190,10 @@ public final class DocumentLoader {
         bodyLoader.releasePermit();
     }
 
+    public void resizePermit(long expectedBytes) {
+        bodyLoader.resizePermit(expectedBytes);
+    }
+
     /** Omits the {@code terms} whose number in {@code numbering} has no bit in a mask. */
     private long computePredicateMask(PredicateSet numbering, IntList terms) {
         long mask = 0;

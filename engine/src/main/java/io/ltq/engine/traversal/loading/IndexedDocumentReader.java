@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one query's projection out of shared document indexes, in bounded steps. A projection above
- * {@link #MAX_TRIPLES_WITHOUT_PERMIT} waits for an expansion permit, which the query then keeps until it stops; smaller
+ * {@link #MAX_TRIPLES_WITHOUT_PERMIT} waits for the query's permit from {@link ExpansionPermits}; smaller
  * ones pass it. Confined to the query's thread.
  */
 final class IndexedDocumentReader {
@@ -25,7 +25,8 @@ final class IndexedDocumentReader {
             DocumentOutcome outcome,
             SharedIndex index,
             Queue<TripleCursor> cursors,
-            IntArrayList triples) {}
+            IntArrayList triples,
+            boolean isLarge) {}
 
     private final TripleProjection projection;
     private final LoaderResources resources;
@@ -34,17 +35,21 @@ final class IndexedDocumentReader {
     private final Consumer<SharedIndex> indexReleaser;
     private final Queue<Copy> runnableCopies = new ArrayDeque<>();
     private final WaitTimer permitWait;
-    private @Nullable CompletableFuture<Void> permitRequest;
+    private final String user;
+    private ExpansionPermits.@Nullable Permit permit;
+    private int largeCopyCount;
 
     /** {@code indexReleaser} is called with each index whose triples have been copied. */
     IndexedDocumentReader(
             TripleProjection projection,
             LoaderResources resources,
+            String user,
             Executor queryThread,
             LoadListener listener,
             Consumer<SharedIndex> indexReleaser) {
         this.projection = projection;
         this.resources = resources;
+        this.user = user;
         this.queryThread = queryThread;
         this.listener = listener;
         this.indexReleaser = indexReleaser;
@@ -53,10 +58,13 @@ final class IndexedDocumentReader {
 
     void readDocument(int documentIndex, DocumentOutcome outcome, SharedIndex index) {
         Queue<TripleCursor> cursors = projection.findTriples(index.getDocument());
-        Copy copy = new Copy(documentIndex, outcome, index, cursors, new IntArrayList());
-        if (cursors.stream().mapToLong(TripleCursor::getRemainingCount).sum() <= MAX_TRIPLES_WITHOUT_PERMIT) {
+        boolean isLarge =
+                cursors.stream().mapToLong(TripleCursor::getRemainingCount).sum() > MAX_TRIPLES_WITHOUT_PERMIT;
+        Copy copy = new Copy(documentIndex, outcome, index, cursors, new IntArrayList(), isLarge);
+        if (!isLarge) {
             runnableCopies.add(copy);
         } else {
+            largeCopyCount++;
             requestPermit().thenRunAsync(() -> runnableCopies.add(copy), queryThread);
         }
     }
@@ -81,6 +89,7 @@ final class IndexedDocumentReader {
         }
         if (copy.cursors().isEmpty()) {
             runnableCopies.remove();
+            largeCopyCount -= copy.isLarge() ? 1 : 0;
             indexReleaser.accept(copy.index());
             listener.onDocumentLoaded(
                     copy.documentIndex(), copy.outcome(), copy.triples().toIntArray());
@@ -97,19 +106,28 @@ final class IndexedDocumentReader {
         runnableCopies.clear();
     }
 
+    /** Has no effect while a large document is yet to be copied. */
+    void resizePermit(long expectedBytes) {
+        if (permit != null && largeCopyCount == 0) {
+            resources.permits().resizePermit(permit, expectedBytes);
+        }
+    }
+
     void releasePermit() {
-        if (permitRequest != null) {
-            resources.permits().releasePermit(permitRequest);
-            permitRequest = null;
+        if (permit != null) {
+            resources.permits().releasePermit(permit);
+            permit = null;
         }
     }
 
     private CompletableFuture<Void> requestPermit() {
-        if (permitRequest == null) {
+        if (permit == null) {
             permitWait.setWaitShare(1);
-            permitRequest = resources.permits().requestPermit();
-            permitRequest.thenRun(() -> permitWait.setWaitShare(0));
+            permit = resources.permits().requestPermit(user);
+            permit.grant.thenRun(() -> permitWait.setWaitShare(0));
+        } else {
+            resources.permits().resizePermit(permit, ExpansionPermits.MAX_PERMIT_BYTES);
         }
-        return permitRequest;
+        return permit.grant;
     }
 }
