@@ -1,6 +1,7 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.QueryEvent;
+import java.lang.ref.WeakReference;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,23 @@ public final class EventCursor {
     private boolean acceptedRead;
     private boolean progressRequested;
     private boolean exhausted;
-    private QueryEvent.@Nullable Preview lastPreview;
+
+    /** Weak, because a stalled reader would keep a replaced preview in memory. */
+    private WeakReference<QueryEvent.@Nullable Preview> lastPreview = new WeakReference<>(null);
 
     public EventCursor(QueryHandle query, int offset) {
         this.query = query;
         nextOffset = offset;
+    }
+
+    /** Estimates the heap of {@code preview}. */
+    public static long measurePreview(QueryEvent.Preview preview) {
+        return PreviewPublisher.measurePreview(preview);
+    }
+
+    /** Makes the newest preview available again. */
+    public void repeatPreview() {
+        lastPreview.clear();
     }
 
     /** Adds a progress event to the stream, unless the query has ended. */
@@ -53,8 +66,11 @@ public final class EventCursor {
             exhausted = true;
             return terminalEvent;
         }
-        QueryEvent.Preview previousPreview = lastPreview;
-        lastPreview = query.getPreview();
-        return Objects.equals(lastPreview, previousPreview) ? null : lastPreview;
+        QueryEvent.Preview preview = query.getPreview();
+        if (Objects.equals(preview, lastPreview.get())) {
+            return null;
+        }
+        lastPreview = new WeakReference<>(preview);
+        return preview;
     }
 }

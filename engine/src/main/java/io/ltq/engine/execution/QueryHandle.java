@@ -49,7 +49,7 @@ public interface QueryHandle {
     /** Returns whether the query stopped here without a terminal event, so that it must be resumed from its log. */
     boolean isAbandoned();
 
-    /** Returns the row offsets in final order. Requires the {@code End} event. */
+    /** Returns the row offsets in final order, in an array that readers share and must not modify. Requires the {@code End} event. */
     int[] getOffsetsInFinalOrder();
 
     /** Decodes the manifest lazily. Requires the {@code End} event. */
@@ -75,6 +75,9 @@ public interface QueryHandle {
 
     /** Estimates the heap that this query holds. After the end that is little more than its encoded results. */
     long getRetainedBytes();
+
+    /** Returns an upper bound of the stored size of one row's distinct terms. */
+    long getMaxRowBytes();
 
     /** Returns the time for which the query has run on its thread in this process. */
     long getCpuNanos();

@@ -180,7 +180,7 @@ final class QueryState implements QueryHandle {
             offsets = rows.sortOffsets();
             finalOrder = offsets;
         }
-        return offsets.clone();
+        return offsets;
     }
 
     @Override
@@ -224,8 +224,15 @@ final class QueryState implements QueryHandle {
         QueryEnding current = ending;
         int endingBytes = current == null
                 ? 0
-                : current.manifest().length + current.executionDescription().length();
+                : Integer.BYTES * durableRowCount
+                        + current.manifest().length
+                        + current.executionDescription().length();
         return headerBytes + rows.getRetainedBytes() + newSnapshot.workingBytes() + endingBytes;
+    }
+
+    @Override
+    public long getMaxRowBytes() {
+        return rows.getMaxRowBytes();
     }
 
     @Override

@@ -28,6 +28,8 @@ final class ResultRows {
     private final IntArrayList ranks = new IntArrayList();
     private final Map<Integer, WeakReference<RdfTerm>> decodedLongTerms = new HashMap<>();
 
+    private int maxTermBytes;
+
     ResultRows(List<String> variables) {
         this.variables = variables;
     }
@@ -57,6 +59,7 @@ final class ResultRows {
             int index = 2 * (term % CACHE_SIZE);
             if (copies[index] != term) {
                 copies[index] = term;
+                maxTermBytes = Math.max(maxTermBytes, source.getLength(term));
                 copies[index + 1] =
                         dictionary.internEncoded(source.getArray(term), source.getOffset(term), source.getLength(term));
             }
@@ -116,6 +119,10 @@ final class ResultRows {
             offsets[position] = offset;
         }
         return offsets;
+    }
+
+    synchronized long getMaxRowBytes() {
+        return Math.min((long) maxTermBytes * variables.size(), dictionary.getRetainedBytes());
     }
 
     synchronized long getRetainedBytes() {

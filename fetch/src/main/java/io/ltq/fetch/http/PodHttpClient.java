@@ -25,6 +25,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -37,7 +40,15 @@ public final class PodHttpClient implements AutoCloseable {
     /** Idle connections are closed to keep this fraction of the limit spare for the small origins of all loops. */
     private static final int SPARE_FRACTION_DIVISOR = 64;
 
+    /**
+     * Bounds the bodies that expand at once. Given the common pool itself, or no executor, a {@link CompletableFuture}
+     * starts one thread per task on a machine with at most two cores.
+     */
+    @SuppressWarnings("UnnecessaryMethodReference")
+    private static final Executor DECODERS = ForkJoinPool.commonPool()::execute;
+
     final EventLoop eventLoop;
+    final DecoderQueue decoderQueue;
     final Connector connector;
     final ClientResources resources;
     final RunningClock clock;
@@ -75,6 +86,7 @@ public final class PodHttpClient implements AutoCloseable {
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
         this.eventLoop = connector.eventLoop;
+        decoderQueue = new DecoderQueue(eventLoop, DECODERS);
         this.connector = connector;
         this.resources = connector.resources;
         this.clock = clock;

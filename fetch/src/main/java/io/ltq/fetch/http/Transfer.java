@@ -2,9 +2,6 @@ package io.ltq.fetch.http;
 
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +19,6 @@ final class Transfer extends SentRequest {
     private static final int MAX_DISCARDED_BYTES = 64 * 1024;
     /** A larger body is decoded and hashed off the event loop. */
     private static final int MAX_INLINE_BYTES = 256 * 1024;
-
-    /**
-     * Bounds the bodies that expand at once. Given the common pool itself, or no executor, a {@link CompletableFuture}
-     * starts one thread per task on a machine with at most two cores.
-     */
-    @SuppressWarnings("UnnecessaryMethodReference")
-    private static final Executor DECODERS = ForkJoinPool.commonPool()::execute;
 
     final int streamId;
     private @Nullable ResponseHead head;
@@ -281,9 +271,12 @@ final class Transfer extends SentRequest {
             reportDecoded(received, result);
             return;
         }
-        CompletableFuture.supplyAsync(() -> ContentDecoder.decodeContent(bytes, encoding, maxBytes), DECODERS)
-                .exceptionally(outOfMemory -> result)
-                .thenAcceptAsync(decoded -> reportDecoded(received, decoded), connection.client.eventLoop);
+        connection.client.decoderQueue.decodeBody(
+                exchange.getUser(),
+                exchange::isNeeded,
+                () -> ContentDecoder.decodeContent(bytes, encoding, maxBytes),
+                result,
+                decoded -> reportDecoded(received, decoded));
     }
 
     private void reportDecoded(BodyBuffer received, ContentDecoder.Result result) {

@@ -47,6 +47,11 @@ public final class AdmissionController implements AutoCloseable {
             this.ticket = ticket;
         }
 
+        /** Returns the {@link Submission#user}. */
+        public String getUser() {
+            return ticket.submission.user();
+        }
+
         /** Wraps the query's fetch session; see {@link RegulatedSession}. */
         public FetchSession regulateSession(FetchSession session) {
             return new RegulatedSession(

@@ -8,10 +8,9 @@ import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.KeyedSequencer;
 import io.ltq.server.auth.Identity;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ public final class QueryDirectory {
     private final LocalQueries localQueries;
     private final QueryLauncher launcher;
     private final Executor workers;
-    private final Map<String, CompletableFuture<?>> latestLookups = new ConcurrentHashMap<>();
+    private final KeyedSequencer<String> logSearches;
 
     /** Logs are decoded on {@code workers}. */
     public QueryDirectory(ClusterAccess cluster, LocalQueries localQueries, QueryLauncher launcher, Executor workers) {
@@ -43,6 +42,7 @@ public final class QueryDirectory {
         this.localQueries = localQueries;
         this.launcher = launcher;
         this.workers = workers;
+        logSearches = new KeyedSequencer<>(workers);
     }
 
     /**
@@ -106,14 +106,7 @@ public final class QueryDirectory {
     }
 
     private CompletableFuture<QueryLocation> enqueueLogSearch(Lookup lookup) {
-        CompletableFuture<Lookup> completion = new CompletableFuture<>();
-        CompletableFuture<?> predecessor = latestLookups.put(lookup.queryId(), completion);
-        return (predecessor == null ? CompletableFuture.completedFuture(lookup) : predecessor)
-                .thenComposeAsync(unused -> searchMemory(lookup, this::searchLog), workers)
-                .whenComplete((location, failure) -> {
-                    latestLookups.remove(lookup.queryId(), completion);
-                    completion.complete(lookup);
-                });
+        return logSearches.submitTask(lookup.queryId(), () -> searchMemory(lookup, this::searchLog));
     }
 
     private CompletableFuture<QueryLocation> searchLog(Lookup lookup) {

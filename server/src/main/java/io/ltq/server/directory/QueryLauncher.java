@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes new and interrupted queries run on this node. Thread-safe; no method blocks. */
@@ -29,6 +30,7 @@ public final class QueryLauncher {
     private final LocalQueries localQueries;
     private final QueryRecorder recorder;
     private final Executor workers;
+    private final CompilationQueue compilations;
     private final Map<QueryHandle, CredentialUpdater> credentialUpdaters = new ConcurrentHashMap<>();
 
     /** Queries are compiled and their logs decoded on {@code workers}. */
@@ -45,16 +47,18 @@ public final class QueryLauncher {
         this.localQueries = localQueries;
         this.recorder = recorder;
         this.workers = workers;
+        compilations = new CompilationQueue(workers, Runtime.getRuntime().availableProcessors());
     }
 
-    /** Validates and compiles {@code request}. */
-    public CompletableFuture<PreparedQuery> prepareQuery(QueryRequest request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    validateCredential(request.podCredential());
-                    return engine.prepareQuery(request);
-                },
-                workers);
+    /** Validates and compiles {@code request} in the turn of {@code user}, unless {@code isNeeded} is false by then. */
+    public CompletableFuture<PreparedQuery> prepareQuery(QueryRequest request, String user, BooleanSupplier isNeeded) {
+        return compilations.submitCompilation(user, request, () -> {
+            if (!isNeeded.getAsBoolean()) {
+                throw new LtqException(ErrorCode.INVALID_REQUEST, "the client has disconnected");
+            }
+            validateCredential(request.podCredential());
+            return engine.prepareQuery(request);
+        });
     }
 
     /** Starts an admitted query. The future completes once its id survives a crash of this node. */
@@ -63,7 +67,7 @@ public final class QueryLauncher {
         Caller caller = createCaller(identity, request.podCredential());
         CredentialUpdater updater = new CredentialUpdater(caller.credential());
         CompletableFuture<Void> registration = new CompletableFuture<>();
-        CompletableFuture<QueryHandle> start = prepareQuery(request)
+        CompletableFuture<QueryHandle> start = prepareQuery(request, permit.getUser(), () -> true)
                 .thenCompose(prepared -> createReservedLog(reservation, registration)
                         .thenCompose(log -> decorateEngine(permit, updater)
                                 .startQuery(prepared, log.queryId(), caller, log.log())));

@@ -166,11 +166,23 @@ public final class ApiCall {
         }
     }
 
-    /** Counts {@code byteCount} toward the {@link ResponseLimiter} until the response ends, which may close this call. */
-    public void chargeMemory(long byteCount) {
-        if (!isClosed()) {
-            addCloseListener(ResponseLimiter.chargeCall(routing, byteCount));
+    /**
+     * Counts {@code object}, which has {@code byteCount} bytes, toward the {@link ResponseLimiter} until the response ends.
+     *
+     * @throws LtqException {@code unavailable} if other responses leave no room
+     */
+    public void chargeMemory(Object object, long byteCount) {
+        addCloseListener(reserveMemory(object, byteCount));
+    }
+
+    /** As {@link #chargeMemory}, until the caller runs the returned action once. */
+    public Runnable reserveMemory(Object object, long byteCount) {
+        Runnable release = isClosed() ? () -> {} : ResponseLimiter.tryChargeCall(routing, object, byteCount);
+        if (release == null) {
+            throw new LtqException(
+                    ErrorCode.UNAVAILABLE, "other responses fill this node's memory for them; retry on any node");
         }
+        return release;
     }
 
     void writeChunk(Buffer chunk, boolean isLast) {

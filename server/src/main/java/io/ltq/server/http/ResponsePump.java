@@ -21,6 +21,9 @@ public final class ResponsePump {
     /** A client that reads nothing for this long is disconnected, because its response keeps a query in memory. */
     static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
 
+    /** A part may add no byte, as an entry that a filter rejects does. */
+    private static final int MAX_PARTS_PER_CHUNK = 512;
+
     /** What a {@link Source} has left after a call. */
     public enum Availability {
         MORE_AVAILABLE,
@@ -80,9 +83,12 @@ public final class ResponsePump {
         }
         Buffer chunk = Buffer.buffer();
         Availability availability;
+        int partCount = 0;
         do {
             availability = source.appendNextPart(chunk);
-        } while (availability == Availability.MORE_AVAILABLE && chunk.length() < CHUNK_BYTES);
+        } while (availability == Availability.MORE_AVAILABLE
+                && chunk.length() < CHUNK_BYTES
+                && ++partCount < MAX_PARTS_PER_CHUNK);
         if (availability == Availability.ENDED || chunk.length() > 0) {
             call.writeChunk(chunk, availability == Availability.ENDED);
         }

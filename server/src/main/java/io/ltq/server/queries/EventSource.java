@@ -1,5 +1,6 @@
 package io.ltq.server.queries;
 
+import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.EventCursor;
 import io.ltq.engine.execution.QueryHandle;
@@ -11,6 +12,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the events of one query as JSON lines or server-sent events. Confined to the call's event loop. */
 final class EventSource implements ResponsePump.Source {
@@ -18,20 +20,42 @@ final class EventSource implements ResponsePump.Source {
     private static final String JSON_LINES = "application/x-ndjson";
 
     private final JsonAppender json = new JsonAppender();
+    private final ApiCall call;
     private final EventCursor cursor;
     private final boolean serverSentEvents;
 
-    private EventSource(EventCursor cursor, boolean serverSentEvents) {
+    private @Nullable Runnable previewRelease;
+
+    private EventSource(ApiCall call, EventCursor cursor, boolean serverSentEvents) {
+        this.call = call;
         this.cursor = cursor;
         this.serverSentEvents = serverSentEvents;
     }
 
+    /** As {@link #streamEvents}, but throws {@code unavailable} if the node has no room for another stopped query. */
+    static Future<Void> resumeEvents(ApiCall call, QueryHandle query, int offset) {
+        if (!query.getStopFuture().isDone()) {
+            return streamEvents(call, query, offset);
+        }
+        call.chargeMemory(query, query.getRetainedBytes());
+        return pumpEvents(call, query, offset);
+    }
+
     /** Streams until the query stops here. The stream of an abandoned query has no terminal event, so the client resumes. */
     static Future<Void> streamEvents(ApiCall call, QueryHandle query, int offset) {
+        Future<Void> completion = pumpEvents(call, query, offset);
+        // Until it stops, the engine accounts for the query's memory.
+        call.adaptFuture(query.getStopFuture())
+                .andThen(unused -> call.chargeMemory(query, query.getRetainedBytes()))
+                .onFailure(failure -> call.getResponse().reset());
+        return completion;
+    }
+
+    private static Future<Void> pumpEvents(ApiCall call, QueryHandle query, int offset) {
         boolean serverSentEvents = SERVER_SENT_EVENTS.equals(
                 ContentNegotiation.selectMediaType(call.getRequest(), List.of(JSON_LINES, SERVER_SENT_EVENTS)));
         EventCursor cursor = new EventCursor(query, offset);
-        EventSource source = new EventSource(cursor, serverSentEvents);
+        EventSource source = new EventSource(call, cursor, serverSentEvents);
         ResponsePump pump = new ResponsePump(call, source);
         Runnable listener = pump::requestWrite;
         query.addListener(listener);
@@ -43,9 +67,8 @@ final class EventSource implements ResponsePump.Source {
         call.addCloseListener(() -> {
             vertx.cancelTimer(timerId);
             query.removeListener(listener);
+            source.releasePreview();
         });
-        // Until it stops, the engine accounts for the query's memory.
-        call.adaptFuture(query.getStopFuture()).onSuccess(unused -> call.chargeMemory(query.getRetainedBytes()));
         // Without this header nginx buffers the response.
         call.getResponse().putHeader("X-Accel-Buffering", "no");
         return pump.sendBody(serverSentEvents ? SERVER_SENT_EVENTS : JSON_LINES);
@@ -56,12 +79,34 @@ final class EventSource implements ResponsePump.Source {
         if (json.appendPendingPart(chunk)) {
             return ResponsePump.Availability.MORE_AVAILABLE;
         }
+        releasePreview();
         QueryEvent event = cursor.pollEvent();
         if (event == null) {
             return cursor.isExhausted() ? ResponsePump.Availability.ENDED : ResponsePump.Availability.NONE_AVAILABLE;
         }
+        if (event instanceof QueryEvent.Preview preview && !tryChargePreview(preview)) {
+            return ResponsePump.Availability.NONE_AVAILABLE;
+        }
         appendEvent(chunk, event);
         return ResponsePump.Availability.MORE_AVAILABLE;
+    }
+
+    /** A slow reader holds its preview after the query has replaced it. Without room, the next write tries again. */
+    private boolean tryChargePreview(QueryEvent.Preview preview) {
+        try {
+            previewRelease = call.reserveMemory(preview, EventCursor.measurePreview(preview));
+            return true;
+        } catch (LtqException noRoom) {
+            cursor.repeatPreview();
+            return false;
+        }
+    }
+
+    private void releasePreview() {
+        if (previewRelease != null) {
+            previewRelease.run();
+            previewRelease = null;
+        }
     }
 
     private void appendEvent(Buffer chunk, QueryEvent event) {

@@ -92,7 +92,7 @@ public final class QueryEndpoints {
                     call,
                     identity,
                     new QueryIntent.Resume(credential),
-                    local -> EventSource.streamEvents(call, local.query(), offset));
+                    local -> EventSource.resumeEvents(call, local.query(), offset));
         });
     }
 
@@ -138,7 +138,7 @@ public final class QueryEndpoints {
 
     private Future<?> serveJson(ApiCall call, Function<QueryHandle, ResponsePump.Source> view) {
         return serveQuery(call, new QueryIntent.Read(), local -> {
-            call.chargeMemory(local.query().getRetainedBytes());
+            call.chargeMemory(local.query(), local.query().getRetainedBytes());
             return new ResponsePump(call, view.apply(local.query())).sendBody("application/json");
         });
     }

@@ -14,6 +14,7 @@ import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -82,10 +83,13 @@ public final class QuerySubmitter {
             ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
         readiness.requireReady();
         if (!admission.containsTemplate(submission)) {
-            return call.adaptFuture(launcher.prepareQuery(request)).compose(prepared -> {
-                admission.addTemplate(submission, prepared);
-                return admitQuery(call, identity, request, reservation, submission);
-            });
+            AtomicBoolean isOpen = new AtomicBoolean(true);
+            call.addCloseListener(() -> isOpen.set(false));
+            return call.adaptFuture(launcher.prepareQuery(request, submission.user(), isOpen::get))
+                    .compose(prepared -> {
+                        admission.addTemplate(submission, prepared);
+                        return admitQuery(call, identity, request, reservation, submission);
+                    });
         }
         return admitQuery(call, identity, request, reservation, submission);
     }

@@ -6,6 +6,7 @@ import io.ltq.api.Completeness;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
+import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.rdf.TermEncoding;
 import java.io.OutputStream;
 import java.util.List;
@@ -29,16 +30,18 @@ public final class ResultWriter {
     /** The JSON-LD writer buffers triples, and each decoded row has its own copy of a term that the query stores once. */
     private static final Interner<Node> NODES = Interners.newWeakInterner();
 
-    /** The stored form, the decoded form and a writer's escaped copies. */
-    private static final int COPIES_PER_TERM = 4;
+    /** The decoded form and a writer's escaped copies. */
+    private static final int COPIES_PER_TERM = 3;
 
     private static final long BYTES_PER_BUFFERED_TRIPLE = 150;
 
     private ResultWriter() {}
 
-    /** Estimates the heap that a query of {@code queryBytes} and the writer of its rows hold together. */
-    static long estimateMemory(long queryBytes, int rowCount, Lang language) {
-        return COPIES_PER_TERM * queryBytes + (language.equals(Lang.JSONLD) ? BYTES_PER_BUFFERED_TRIPLE * rowCount : 0);
+    /** Estimates the heap of a writer: one row or, in the languages that group triples by subject, up to all rows. */
+    static long estimateMemory(QueryHandle query, Lang language) {
+        return List.of(Lang.JSONLD, Lang.TURTLE, Lang.TRIG).contains(language)
+                ? COPIES_PER_TERM * query.getRetainedBytes() + BYTES_PER_BUFFERED_TRIPLE * query.getRowCount()
+                : COPIES_PER_TERM * query.getMaxRowBytes();
     }
 
     /**

@@ -40,6 +40,11 @@ public final class SparqlEndpoint {
     /** A writer blocks only while a client is slow to read a result that exceeds the socket's buffers. */
     private static final int MAX_WRITER_THREADS = 64;
 
+    /** The attempts span the time in which {@code ResponseLimiter} recognizes a slow reader. */
+    private static final int MAX_CHARGE_ATTEMPT_COUNT = 30;
+
+    private static final long CHARGE_RETRY_MILLIS = 100;
+
     /** Comunica requests this before its first query. The empty IRI keeps the parameters of the endpoint's URL. */
     private static final String SERVICE_DESCRIPTION = """
             PREFIX sd: <http://www.w3.org/ns/sparql-service-description#>
@@ -89,7 +94,28 @@ public final class SparqlEndpoint {
         call.addCloseListener(query::cancelQuery);
         ResultFormat format = ResultFormat.negotiateFormat(
                 call.getRequest(), query.getAccepted().form());
-        return call.adaptFuture(query.getStopFuture()).compose(unused -> sendResults(call, query, format));
+        return call.adaptFuture(query.getStopFuture())
+                .compose(unused -> chargeMemory(call, query, format, MAX_CHARGE_ATTEMPT_COUNT))
+                .compose(unused -> sendResults(call, query, format));
+    }
+
+    /** Waits for room, because the client cannot resume and would have to run its query again. */
+    private static Future<Void> chargeMemory(ApiCall call, QueryHandle query, ResultFormat format, int attemptCount) {
+        Runnable releaseQuery = () -> {};
+        try {
+            releaseQuery = call.reserveMemory(query, query.getRetainedBytes());
+            call.chargeMemory(call, ResultWriter.estimateMemory(query, format.getLanguage()));
+            call.addCloseListener(releaseQuery);
+            return Future.succeededFuture();
+        } catch (LtqException noRoom) {
+            releaseQuery.run();
+            return attemptCount == 1
+                    ? Future.failedFuture(noRoom)
+                    : call.getContext()
+                            .owner()
+                            .timer(CHARGE_RETRY_MILLIS)
+                            .compose(unused -> chargeMemory(call, query, format, attemptCount - 1));
+        }
     }
 
     private Future<Void> sendResults(ApiCall call, QueryHandle query, ResultFormat format) {
@@ -105,8 +131,6 @@ public final class SparqlEndpoint {
                         "<" + QueryEndpoints.formatQueryPath(query)
                                 + "/manifest>; rel=\"describedby\"; type=\"application/json\"")
                 .putHeader(HttpHeaders.CONTENT_TYPE, format.getContentType());
-        call.chargeMemory(
-                ResultWriter.estimateMemory(query.getRetainedBytes(), query.getRowCount(), format.getLanguage()));
         Consumer<OutputStream> body = output -> ResultWriter.writeResults(
                 query.getAccepted(),
                 status,

@@ -10,14 +10,53 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ApiCallTest {
     @AutoClose
     private final Vertx vertx = Vertx.vertx();
+
+    @Test
+    void yieldsEventLoopWhileSourceAddsNoBytes() {
+        Router router = Router.router(vertx);
+        router.route().handler(ApiCall.createHandler(call -> {
+            AtomicBoolean hasYielded = new AtomicBoolean();
+            AtomicInteger partCount = new AtomicInteger();
+            call.getContext().runOnContext(unused -> hasYielded.set(true));
+            return new ResponsePump(call, chunk -> {
+                        if (partCount.incrementAndGet() < 10_000) {
+                            return ResponsePump.Availability.MORE_AVAILABLE;
+                        }
+                        chunk.appendString(hasYielded.toString());
+                        return ResponsePump.Availability.ENDED;
+                    })
+                    .sendBody("text/plain");
+        }));
+        int port = vertx.createHttpServer()
+                .requestHandler(router)
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
+
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port))
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+
+        assertThat(HttpClient.newHttpClient()
+                        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                        .thenApply(HttpResponse::body))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo("true");
+    }
 
     @Test
     void treatsDisconnectDuringAuthenticationAsClientError() throws IOException {

@@ -133,7 +133,7 @@ final class SimulatedNode {
 
     /** Fails with {@code unavailable} or {@code busy} as the API would. */
     CompletableFuture<QueryHandle> startQuery(QueryRequest request, Identity identity, Submission submission) {
-        return launcher.prepareQuery(request)
+        return launcher.prepareQuery(request, submission.user(), () -> true)
                 .thenComposeAsync(
                         prepared -> {
                             readiness.requireReady();
