@@ -1,4 +1,4 @@
-"""Writes the archive for ReleasedDataTest. Usage: record_data.py LAUNCHER_OF_THE_RELEASE ARCHIVE_NAME"""
+"""Writes the archive for ReleasedDataTest. Usage: record_data.py LAUNCHER_OF_THE_RELEASE ARCHIVE_NAME [NODE_OPTION...]"""
 
 import json
 import shutil
@@ -19,7 +19,7 @@ DOCUMENTS = {
     "/fast": "<> <urn:name> 'Fast' .",
 }
 
-launcher, archive_name = sys.argv[1:]
+launcher, archive_name, *node_options = sys.argv[1:]
 work_directory = Path(tempfile.mkdtemp())
 data_directory = work_directory / "data"
 processes = []
@@ -62,7 +62,7 @@ def start_node():
     start_process(
         "node", "--node-id=only", f"--data-dir={data_directory}/node", f"--port={NODE_PORT}",
         f"--coordinators=127.0.0.1:{COORDINATOR_PORT}", "--log-copies=1", f"--operator-token-file={work_directory}/token",
-        "--allowed-origins-only", "--pod-pattern=https://pods.example/*/", "--shards-per-origin=8")
+        "--allowed-origins-only", "--pod-pattern=https://pods.example/*/", *node_options)
     send_call("/readyz")
 
 
@@ -77,7 +77,8 @@ def record_query(query_name, fetch_timeout_ms, event_count):
     """Saves the first event_count events other than previews and progress, and returns the query's path."""
     pattern = f"<{POD}/profile> <urn:knows>? ?person . ?person <urn:name> ?name"
     request = {"query": f"SELECT ?name {{ {pattern} }} ORDER BY STR(?name)", "timeoutMs": 120_000, "fetchTimeoutMs": fetch_timeout_ms}
-    stream = send_call("/v1/queries", "POST", request)
+    (data_directory / f"{query_name}-request.json").write_text(json.dumps(request))
+    stream = send_call("/v1/queries", "POST", request, {"Idempotency-Key": f"key-of-the-{query_name}-query"})
     events = (line for line in stream if json.loads(line)["type"] not in ("preview", "progress"))
     (data_directory / f"{query_name}.ndjson").write_bytes(b"".join(next(events) for _ in range(event_count)))
     return stream.headers["Location"]

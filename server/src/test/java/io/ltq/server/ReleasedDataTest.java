@@ -2,6 +2,7 @@ package io.ltq.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ltq.cluster.coordinator.Coordinator;
@@ -14,33 +15,43 @@ import java.time.Duration;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /**
- * Starts a coordinator and a node on the data directories that release f72c94a left after SIGKILL. The archive, written
+ * Starts a coordinator and a node on the data directories that each release left after SIGKILL. The archive, written
  * by {@code record_data.py}, also has the policy that an operator had set, and the events that a client had received of
  * three queries: one that ended, one that was interrupted, and one that was interrupted again after a takeover. The
  * last two were waiting for one document.
  */
+@ParameterizedClass
+@ValueSource(strings = {"f72c94a", "6a36ad67"})
 class ReleasedDataTest {
     private static final String OPERATOR_TOKEN = "operator-token-of-the-released-data-test";
 
     @TempDir
+    private static Path parentDirectory;
+
+    @Parameter
+    String release;
+
     private static Path directory;
 
     private static Coordinator coordinator;
     private static Node node;
     private static ApiClient client;
 
-    @BeforeAll
-    static void startNode() throws Exception {
-        extractArchive("/released/f72c94a.zip");
+    @BeforeParameterizedClassInvocation
+    static void startNode(String release) throws Exception {
+        directory = Files.createDirectory(parentDirectory.resolve(release));
+        extractArchive("/released/" + release + ".zip");
         coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory.resolve("coordinator"), 0));
         NodeConfig config = CommandLine.populateCommand(
                         new NodeCommand(),
@@ -59,10 +70,23 @@ class ReleasedDataTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> client.get("/readyz").status() == 200);
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stopNode() {
         node.close();
         coordinator.close();
+    }
+
+    @Test
+    void replaysQueryOfJournaledKey() throws IOException {
+        assumeTrue(!release.equals("f72c94a"), "that release had no keys");
+        String request = Files.readString(directory.resolve("ended-request.json"));
+
+        Reply reply = await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> client.send("POST", "/v1/queries", request, "Idempotency-Key", "key-of-the-ended-query"),
+                        response -> response.status() != 503);
+
+        assertThat(reply.getEvents("accepted")).isEqualTo(readOriginalEvents("ended", "accepted"));
     }
 
     @Test
