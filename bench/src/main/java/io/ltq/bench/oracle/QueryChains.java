@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Prologue;
 import org.apache.jena.sparql.core.TriplePath;
+import org.apache.jena.sparql.path.PathWriter;
 
 /** Builds the automaton of the {@code query} rule by enumerating every chain of patterns that starts at a seed. */
 final class QueryChains {
@@ -44,7 +46,8 @@ final class QueryChains {
     }
 
     private void appendPattern(PathState state, TriplePath pattern, boolean isForward, Node nextNode) {
-        if (nextNode.isVariable() && visitedNodes.contains(nextNode)) {
+        boolean closesCycle = nextNode.isVariable() && visitedNodes.contains(nextNode);
+        if (closesCycle && !isForward && !hasInverseStep(pattern)) {
             return;
         }
         PathState target = new PathState();
@@ -53,8 +56,16 @@ final class QueryChains {
         } else {
             state.addPath(pattern.getPath(), isForward, target);
         }
-        if (nextNode.isVariable()) {
+        if (nextNode.isVariable() && !closesCycle) {
             extendChain(target, nextNode);
         }
+    }
+
+    /** Writes the path with every IRI in angle brackets, so that a caret outside them is an operator. */
+    private static boolean hasInverseStep(TriplePath pattern) {
+        return !pattern.isTriple()
+                && PathWriter.asString(pattern.getPath(), new Prologue())
+                        .replaceAll("<[^>]*>", "")
+                        .contains("^");
     }
 }

@@ -5,8 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
-import org.apache.jena.query.QueryFactory;
-import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.syntax.syntaxtransform.QueryTransformOps;
 import org.apache.jena.sys.JenaSystem;
@@ -23,7 +21,7 @@ public final class QueryParameters {
 
     /** Parses {@code sparql} as SPARQL 1.1, and replaces each parameter's variable everywhere by its term. */
     public static Query parseQuery(String sparql, @Nullable Map<String, RdfTerm> parameters) {
-        Query query = QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
+        Query query = ScopingParser.parseQuery(sparql);
         if (parameters == null || parameters.isEmpty()) {
             return query;
         }

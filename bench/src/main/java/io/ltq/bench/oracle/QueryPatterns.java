@@ -8,18 +8,24 @@ import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Algebra;
+import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.OpVisitorBase;
+import org.apache.jena.sparql.algebra.TransformCopy;
+import org.apache.jena.sparql.algebra.Transformer;
 import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpPath;
+import org.apache.jena.sparql.algebra.op.OpProject;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.algebra.op.OpTable;
 import org.apache.jena.sparql.algebra.walker.Walker;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.ExprVisitorBase;
+import org.apache.jena.sparql.graph.NodeTransform;
+import org.apache.jena.sparql.graph.NodeTransformLib;
 
 /** The triple patterns, VALUES and assignments of every group of a query, subqueries and EXISTS included. */
 public final class QueryPatterns {
@@ -30,7 +36,8 @@ public final class QueryPatterns {
     private boolean hasSlice;
 
     public QueryPatterns(Query query) {
-        Walker.walk(Algebra.compile(query), new Collector(), new ExprVisitorBase());
+        Op algebra = Transformer.transform(new ScopeRenamer(), Algebra.compile(query));
+        Walker.walk(algebra, new Collector(), new ExprVisitorBase());
     }
 
     Set<TriplePath> getPatterns() {
@@ -65,6 +72,21 @@ public final class QueryPatterns {
 
     private static boolean hasEndpoint(TriplePath pattern, Node node) {
         return pattern.getSubject().equals(node) || pattern.getObject().equals(node);
+    }
+
+    /** Gives the variables that a projection hides names of their own. */
+    private static final class ScopeRenamer extends TransformCopy {
+        private int projectionCount;
+
+        @Override
+        public Op transform(OpProject projection, Op input) {
+            String suffix = "/" + projectionCount++;
+            NodeTransform renamer = node ->
+                    node instanceof Var variable && !projection.getVars().contains(variable)
+                            ? Var.alloc(variable.getName() + suffix)
+                            : node;
+            return projection.copy(NodeTransformLib.transform(renamer, input));
+        }
     }
 
     private final class Collector extends OpVisitorBase {

@@ -31,6 +31,7 @@ public final class ReachabilityClosure {
 
     private final Reachability reachability;
     private final DocumentGraphs documents;
+    private final boolean usesExtendedProfiles;
     private final Set<@Nullable String> seedUrls = new HashSet<>();
     private final Set<String> reachedUrls = new LinkedHashSet<>();
     private final Queue<String> pendingUrls = new ArrayDeque<>();
@@ -40,7 +41,8 @@ public final class ReachabilityClosure {
     private final Map<PathState, Boolean> namesGraphByState = new HashMap<>();
     private final Map<String, Set<String>> profileUrlsByDocument = new HashMap<>();
 
-    private ReachabilityClosure(Reachability reachability, DocumentGraphs documents) {
+    private ReachabilityClosure(Reachability reachability, DocumentGraphs documents, boolean usesExtendedProfiles) {
+        this.usesExtendedProfiles = usesExtendedProfiles;
         this.reachability = reachability;
         this.documents = documents;
     }
@@ -51,9 +53,15 @@ public final class ReachabilityClosure {
     }
 
     static ReachabilityClosure computeClosure(TraversalScope scope, DocumentGraphs documents) {
+        return computeClosure(scope, documents, scope.reachability().rule() != Rule.PATH);
+    }
+
+    /** With {@code usesExtendedProfiles}, the steps of a path or a chain also look in their source's extended profile. */
+    static ReachabilityClosure computeClosure(
+            TraversalScope scope, DocumentGraphs documents, boolean usesExtendedProfiles) {
         Query query = scope.query();
         Reachability reachability = scope.reachability();
-        ReachabilityClosure closure = new ReachabilityClosure(reachability, documents);
+        ReachabilityClosure closure = new ReachabilityClosure(reachability, documents, usesExtendedProfiles);
         scope.computeRequiredUrls(documents).forEach(closure::addUrl);
         QueryPatterns patterns = new QueryPatterns(query);
         List<Node> seedTerms =
@@ -106,7 +114,7 @@ public final class ReachabilityClosure {
         takeSteps(term, steps, position.sourceUrl());
         String ownUrl = getDocumentUrl(term);
         takeSteps(term, steps, ownUrl);
-        if (!steps.isEmpty() && reachability.rule() != Rule.PATH && ownUrl != null && isInScope(ownUrl)) {
+        if (!steps.isEmpty() && usesExtendedProfiles && ownUrl != null && isInScope(ownUrl)) {
             for (String profileUrl : listExtendedProfile(term, ownUrl)) {
                 addUrl(profileUrl);
                 takeSteps(term, steps, profileUrl);

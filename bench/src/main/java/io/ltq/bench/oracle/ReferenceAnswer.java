@@ -13,6 +13,8 @@ import org.apache.jena.query.ARQ;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.SortCondition;
 import org.apache.jena.sparql.ARQConstants;
+import org.apache.jena.sparql.algebra.optimize.Optimize;
+import org.apache.jena.sparql.algebra.optimize.RewriteFactory;
 import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
@@ -127,7 +129,9 @@ public record ReferenceAnswer(
             if (leftValue != null && rightValue != null && leftValue.isBlank() && rightValue.isBlank()) {
                 return 0; // SPARQL leaves the order of blank nodes open, so later keys decide nothing.
             }
-            int comparison = BindingComparator.compareNodesRaw(leftValue, rightValue);
+            int comparison = leftValue == null || rightValue == null
+                    ? BindingComparator.compareNodesRaw(leftValue, rightValue)
+                    : ArqCorrections.compareSortKeys(leftValue, rightValue);
             if (comparison != 0) {
                 return conditions.get(index).getDirection() == Query.ORDER_DESCENDING ? -comparison : comparison;
             }
@@ -149,10 +153,13 @@ public record ReferenceAnswer(
 
     static QueryExecBuilder createExecutor(DatasetGraph dataset, Set<Concatenation> concatenations) {
         OpExecutorFactory recorders = context -> new ConcatenationRecorder(context, concatenations);
+        RewriteFactory optimizers = context -> algebra ->
+                Optimize.stdOptimizationFactory.create(context).rewrite(ArqCorrections.correctExpressions(algebra));
         return QueryExec.dataset(dataset)
                 .set(ARQ.enablePropertyFunctions, false)
                 .set(ARQ.propertyFunctions, false)
                 .set(ARQ.httpServiceAllowed, false)
+                .set(ARQConstants.sysOptimizerFactory, optimizers)
                 .set(ARQConstants.sysOpExecutorFactory, recorders);
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.bench.oracle;
 
 import io.ltq.api.Reachability;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.jena.query.Query;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ public record TraversalScope(
             return Set.of();
         }
         Reachability path = new Reachability(Reachability.Rule.PATH, required, reachability.within());
-        return new TraversalScope(query, seeds, path, null).computeReachableUrls(documents);
+        boolean usesExtendedProfiles = switch (Objects.requireNonNull(reachability.rule())) {
+            case QUERY, DEMAND, SOLID, ALL -> true;
+            case PATH, MATCH, NONE -> false;
+        };
+        return ReachabilityClosure.computeClosure(
+                        new TraversalScope(query, seeds, path, null), documents, usesExtendedProfiles)
+                .getReachedUrls();
     }
 }

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.evaluation.syntax.LocalVariables;
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.QueryPatterns;
@@ -77,7 +78,8 @@ final class MissingRowHints {
                 .filter(name ->
                         query.getRule().followsChains() && patterns.isAssigned(name) && !patterns.isLinked(name))
                 .findFirst()
-                .map(name -> "GRAPH " + name + " fetches no document, because chains do not pass through AS. "
+                .map(name -> "GRAPH " + LocalVariables.toWrittenTerm(name)
+                        + " fetches no document, because chains do not pass through AS. "
                         + "Use a variable of a triple pattern, or list the documents in the seeds.");
     }
 
@@ -87,8 +89,8 @@ final class MissingRowHints {
                 .findFirst()
                 .flatMap(name -> documents
                         .findRedirectedUrl()
-                        .map(url -> "GRAPH " + name + " matches nothing for a URL that redirects, such as <" + url
-                                + ">. " + GRAPH_NAMING));
+                        .map(url -> "GRAPH " + LocalVariables.toWrittenTerm(name)
+                                + " matches nothing for a URL that redirects, such as <" + url + ">. " + GRAPH_NAMING));
     }
 
     /** This is a guess, since the values of the variable are not known here. */
@@ -96,7 +98,8 @@ final class MissingRowHints {
         return patterns.streamGraphNames()
                 .filter(patterns::isLinked)
                 .findFirst()
-                .map(name -> "GRAPH " + name + " matches nothing for an IRI with a fragment. " + GRAPH_NAMING);
+                .map(name -> "GRAPH " + LocalVariables.toWrittenTerm(name)
+                        + " matches nothing for an IRI with a fragment. " + GRAPH_NAMING);
     }
 
     /** The other hints cover the patterns in a constant or an assigned graph. */

@@ -69,10 +69,7 @@ public final class TermEncoding {
             return RdfTerm.ofIri(new String(bytes, offset, length, UTF_8));
         }
         int end = offset + length;
-        int lexicalEnd = offset + 1;
-        while (lexicalEnd < end && bytes[lexicalEnd] != LANGUAGE && bytes[lexicalEnd] != DATATYPE) {
-            lexicalEnd++;
-        }
+        int lexicalEnd = findLexicalEnd(bytes, offset, length);
         String lexicalForm = new String(bytes, offset + 1, lexicalEnd - offset - 1, UTF_8);
         if (lexicalEnd == end) {
             return RdfTerm.ofLiteral(lexicalForm, null, null);
@@ -81,6 +78,15 @@ public final class TermEncoding {
         return bytes[lexicalEnd] == LANGUAGE
                 ? RdfTerm.ofLiteral(lexicalForm, null, suffix)
                 : RdfTerm.ofLiteral(lexicalForm, suffix, null);
+    }
+
+    /** Returns the index in {@code bytes} at which the lexical form of an encoded literal ends. */
+    public static int findLexicalEnd(byte[] bytes, int offset, int length) {
+        int index = offset + 1;
+        while (index < offset + length && bytes[index] != LANGUAGE && bytes[index] != DATATYPE) {
+            index++;
+        }
+        return index;
     }
 
     public static Node toNode(RdfTerm term) {

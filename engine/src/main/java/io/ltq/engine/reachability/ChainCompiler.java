@@ -21,14 +21,16 @@ import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 
 /**
- * Compiles the {@code query} rule: the chains of triple patterns that start at a seed, use no pattern and visit no
- * variable twice, and stop at a constant. A term is fetched if a chain goes on from it or its variable follows GRAPH.
+ * Compiles the {@code query} rule: the chains of triple patterns that start at a seed and use no pattern twice. A chain
+ * stops at a constant, and at a <em>closing</em> pattern, which leads from its subject back to a variable of the chain.
+ * A term is fetched if a chain goes on from it or its variable follows GRAPH.
  *
  * <p>The continuations of a chain depend only on its last variable and on the patterns still connected to that
  * variable, so chains that agree in both share a state. An acyclic query thus has at most two states per pattern.
  */
 final class ChainCompiler {
-    private record ChainEnd(Node variable, BitSet usablePatterns) {}
+    /** {@code usablePatterns} lead to new terms. The bit sets are not modified. */
+    private record ChainEnd(Node term, BitSet usablePatterns, BitSet closingPatterns) {}
 
     private record Link(TriplePath pattern, boolean isInverse, int targetState) {}
 
@@ -37,10 +39,13 @@ final class ChainCompiler {
     private final Map<Node, BitSet> patternsByTerm = new HashMap<>();
     private final Map<TriplePath, Integer> indexesByPattern = new HashMap<>();
     private final List<Link> links = new ArrayList<>();
+    /** The patterns that have one variable at both ends. */
+    private final BitSet loopPatterns = new BitSet();
+
     private final QueryPatterns query;
     private final List<TriplePath> patterns;
     private final PrefixMapping prefixes;
-    private final int constantState = builder.addState();
+    private final int finalState = builder.addState();
 
     private ChainCompiler(QueryPatterns query, PrefixMapping prefixes) {
         this.query = query;
@@ -49,10 +54,11 @@ final class ChainCompiler {
         for (int index = 0; index < patterns.size(); index++) {
             TriplePath pattern = patterns.get(index);
             indexesByPattern.put(pattern, index);
-            if (!pattern.getSubject().isVariable() || !pattern.getSubject().equals(pattern.getObject())) {
-                getIncidentPatterns(pattern.getSubject()).set(index);
-                getIncidentPatterns(pattern.getObject()).set(index);
-            }
+            loopPatterns.set(
+                    index,
+                    pattern.getSubject().isVariable() && pattern.getSubject().equals(pattern.getObject()));
+            getIncidentPatterns(pattern.getSubject()).set(index);
+            getIncidentPatterns(pattern.getObject()).set(index);
         }
     }
 
@@ -64,23 +70,24 @@ final class ChainCompiler {
 
     private void addSeed(String seed) {
         Node seedNode = NodeFactory.createURI(seed);
-        BitSet allPatterns = new BitSet();
-        allPatterns.set(0, patterns.size());
+        BitSet usablePatterns = new BitSet();
+        usablePatterns.set(0, patterns.size());
+        usablePatterns.andNot(loopPatterns);
         if (patternsByTerm.containsKey(seedNode)) {
             int state = builder.addState();
             builder.addStart(seed, state);
-            addContinuations(seedNode, state, allPatterns);
+            addContinuations(new ChainEnd(seedNode, usablePatterns, loopPatterns), state);
         }
         for (Var variable : query.findVariables(seedNode)) {
-            builder.addStart(seed, compileChainEnd(variable, allPatterns));
+            builder.addStart(seed, compileChainEnd(variable, usablePatterns, loopPatterns));
         }
     }
 
-    private int compileChainEnd(Node term, BitSet usablePatterns) {
+    private int compileChainEnd(Node term, BitSet usablePatterns, BitSet closingPatterns) {
         if (!term.isVariable()) {
-            return constantState;
+            return finalState;
         }
-        ChainEnd chainEnd = new ChainEnd(term, findConnectedPatterns(term, usablePatterns));
+        ChainEnd chainEnd = retainConnectedPatterns(term, usablePatterns, closingPatterns);
         Integer state = statesByChainEnd.get(chainEnd);
         if (state == null) {
             state = builder.addState();
@@ -91,26 +98,56 @@ final class ChainCompiler {
                     builder.addPattern(state, requireNonNull(indexesByPattern.get(pattern)));
                 }
             }
-            addContinuations(term, state, chainEnd.usablePatterns());
+            addContinuations(chainEnd, state);
         }
         return state;
     }
 
-    private void addContinuations(Node term, int state, BitSet usablePatterns) {
-        for (int index : listUsablePatterns(term, usablePatterns)) {
-            BitSet remainingPatterns = (BitSet) usablePatterns.clone();
-            remainingPatterns.clear(index);
-            if (term.isVariable()) {
-                remainingPatterns.andNot(getIncidentPatterns(term));
-            }
+    private void addContinuations(ChainEnd end, int state) {
+        Node term = end.term();
+        for (int index : listIncidentPatterns(term, end.closingPatterns())) {
             TriplePath pattern = patterns.get(index);
             if (pattern.getSubject().equals(term)) {
-                addPattern(pattern, false, state, compileChainEnd(pattern.getObject(), remainingPatterns));
+                addPattern(pattern, false, state, finalState);
             }
-            if (pattern.getObject().equals(term)) {
-                addPattern(pattern, true, state, compileChainEnd(pattern.getSubject(), remainingPatterns));
+            if (pattern.getObject().equals(term) && PathDirections.hasInverseStep(pattern)) {
+                addPattern(pattern, true, state, finalState);
             }
         }
+        int[] indexes = listIncidentPatterns(term, end.usablePatterns());
+        BitSet usablePatterns = (BitSet) end.usablePatterns().clone();
+        BitSet closingPatterns = (BitSet) end.closingPatterns().clone();
+        if (term.isVariable()) {
+            usablePatterns.andNot(getIncidentPatterns(term));
+            closingPatterns.andNot(getIncidentPatterns(term));
+            IntStream.of(indexes)
+                    .filter(index -> canCloseAt(term, patterns.get(index)))
+                    .forEach(closingPatterns::set);
+        }
+        for (int index : indexes) {
+            TriplePath pattern = patterns.get(index);
+            BitSet remainingUsable = copyWithout(usablePatterns, index);
+            BitSet remainingClosing = copyWithout(closingPatterns, index);
+            if (pattern.getSubject().equals(term)) {
+                addPattern(
+                        pattern, false, state, compileChainEnd(pattern.getObject(), remainingUsable, remainingClosing));
+            }
+            if (pattern.getObject().equals(term)) {
+                addPattern(
+                        pattern, true, state, compileChainEnd(pattern.getSubject(), remainingUsable, remainingClosing));
+            }
+        }
+    }
+
+    private static BitSet copyWithout(BitSet indexes, int index) {
+        BitSet copy = (BitSet) indexes.clone();
+        copy.clear(index);
+        return copy;
+    }
+
+    /** Returns whether the other end of {@code pattern} than {@code variable} can be the subject of its triples. */
+    private static boolean canCloseAt(Node variable, TriplePath pattern) {
+        return pattern.getObject().equals(variable) || PathDirections.hasInverseStep(pattern);
     }
 
     private void addPattern(TriplePath pattern, boolean isInverse, int source, int target) {
@@ -147,25 +184,27 @@ final class ChainCompiler {
         return target + " from " + PatternFormatter.formatPattern(pattern, prefixes);
     }
 
-    private BitSet findConnectedPatterns(Node variable, BitSet usablePatterns) {
-        BitSet connectedPatterns = new BitSet();
+    private ChainEnd retainConnectedPatterns(Node variable, BitSet usablePatterns, BitSet closingPatterns) {
+        ChainEnd connected = new ChainEnd(variable, new BitSet(), new BitSet());
         Set<Node> visitedVariables = new HashSet<>();
         Deque<Node> stack = new ArrayDeque<>(List.of(variable));
         while (!stack.isEmpty()) {
             Node term = stack.pop();
             if (term.isVariable() && visitedVariables.add(term)) {
-                for (int index : listUsablePatterns(term, usablePatterns)) {
-                    connectedPatterns.set(index);
+                connected.closingPatterns().or(getIncidentPatterns(term));
+                for (int index : listIncidentPatterns(term, usablePatterns)) {
+                    connected.usablePatterns().set(index);
                     stack.push(patterns.get(index).getSubject());
                     stack.push(patterns.get(index).getObject());
                 }
             }
         }
-        return connectedPatterns;
+        connected.closingPatterns().and(closingPatterns);
+        return connected;
     }
 
-    private int[] listUsablePatterns(Node term, BitSet usablePatterns) {
-        return getIncidentPatterns(term).stream().filter(usablePatterns::get).toArray();
+    private int[] listIncidentPatterns(Node term, BitSet candidates) {
+        return getIncidentPatterns(term).stream().filter(candidates::get).toArray();
     }
 
     private BitSet getIncidentPatterns(Node term) {

@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import io.ltq.engine.evaluation.syntax.LocalVariables;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.graph.NodeTransformLib;
 import org.apache.jena.sparql.path.P_NegPropSet;
 import org.apache.jena.sparql.path.P_Path0;
 import org.apache.jena.sparql.path.P_Path1;
@@ -48,7 +50,10 @@ public record PatternRule(List<LinkPattern> patterns) implements LinkRule {
         Set<LinkPattern> patterns = new LinkedHashSet<>();
         for (TriplePath pattern : query.getPatterns()) {
             if (pattern.isTriple()) {
-                patterns.add(new LinkPattern(pattern.asTriple(), List.of(), END_POSITIONS));
+                patterns.add(new LinkPattern(
+                        NodeTransformLib.transform(LocalVariables::toWrittenTerm, pattern.asTriple()),
+                        List.of(),
+                        END_POSITIONS));
             } else {
                 addPathPatterns(pattern.getPath(), patterns);
             }

@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import io.ltq.engine.evaluation.syntax.LocalVariables;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -8,8 +9,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
+import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
@@ -32,7 +35,8 @@ import org.apache.jena.sparql.syntax.ElementWalker;
 
 /**
  * The distinct triple patterns, VALUES terms and graph names of all groups of a query, subqueries and EXISTS included.
- * It does not change after construction.
+ * A variable that a subquery does not project has a {@linkplain LocalVariables local name}. It does not change after
+ * construction.
  */
 public final class QueryPatterns extends ElementVisitorBase {
     private final Set<TriplePath> patterns = new LinkedHashSet<>();
@@ -43,6 +47,11 @@ public final class QueryPatterns extends ElementVisitorBase {
 
     /** The patterns of each GRAPH clause around the element being visited. */
     private final Deque<Set<TriplePath>> openGraphs = new ArrayDeque<>();
+
+    /** Maps the terms of the query or subquery being visited to those of the whole query. */
+    private UnaryOperator<Node> scope = UnaryOperator.identity();
+
+    private int subqueryCount;
 
     QueryPatterns(Query query) {
         visitQuery(query);
@@ -128,7 +137,14 @@ public final class QueryPatterns extends ElementVisitorBase {
 
     @Override
     public void visit(ElementSubQuery subquery) {
+        UnaryOperator<Node> outerScope = scope;
+        Set<Node> projectedVariables = Set.copyOf(subquery.getQuery().getProjectVars());
+        int subqueryIndex = subqueryCount++;
+        scope = term -> projectedVariables.contains(term)
+                ? outerScope.apply(term)
+                : LocalVariables.toLocalTerm(term, subqueryIndex);
         visitQuery(subquery.getQuery());
+        scope = outerScope;
     }
 
     private void visitQuery(Query query) {
@@ -151,14 +167,19 @@ public final class QueryPatterns extends ElementVisitorBase {
         ElementVisitorBase graphOpener = new ElementVisitorBase() {
             @Override
             public void visit(ElementNamedGraph graph) {
-                openGraphs.push(
-                        patternsByGraphName.computeIfAbsent(graph.getGraphNameNode(), unused -> new HashSet<>()));
+                openGraphs.push(patternsByGraphName.computeIfAbsent(
+                        scope.apply(graph.getGraphNameNode()), unused -> new HashSet<>()));
             }
         };
         ElementWalker.walk(element, this, graphOpener, null);
     }
 
-    private void addPattern(TriplePath pattern) {
+    private void addPattern(TriplePath written) {
+        Node subject = scope.apply(written.getSubject());
+        Node object = scope.apply(written.getObject());
+        TriplePath pattern = written.isTriple()
+                ? new TriplePath(Triple.create(subject, scope.apply(written.getPredicate()), object))
+                : new TriplePath(subject, written.getPath(), object);
         patterns.add(pattern);
         linkedTerms.add(pattern.getSubject());
         linkedTerms.add(pattern.getObject());
@@ -166,7 +187,7 @@ public final class QueryPatterns extends ElementVisitorBase {
     }
 
     private void visitAssignment(Var variable, Expr expression) {
-        assignedVariables.add(variable);
+        assignedVariables.add(scope.apply(variable));
         visitExpression(expression);
     }
 
@@ -185,10 +206,10 @@ public final class QueryPatterns extends ElementVisitorBase {
 
     private void addValues(List<Binding> rows) {
         for (Binding row : rows) {
-            row.vars().forEachRemaining(linkedTerms::add);
+            row.vars().forEachRemaining(variable -> linkedTerms.add(scope.apply(variable)));
             row.forEach((variable, value) -> variablesByValue
                     .computeIfAbsent(value, unused -> new LinkedHashSet<>())
-                    .add(variable));
+                    .add(Var.alloc(scope.apply(variable))));
         }
     }
 }

@@ -33,6 +33,10 @@ public final class RuleCompiler {
     private static final int MAX_PATH_OPERATORS = 2_000;
     private static final int MAX_PATH_PARENTHESES = 100;
 
+    /** The rules that read extended profiles, under which the {@code required} path must look there too. */
+    private static final Set<Reachability.Rule> RULES_WITH_EXTENDED_PROFILES =
+            Set.of(Reachability.Rule.QUERY, Reachability.Rule.DEMAND, Reachability.Rule.SOLID, Reachability.Rule.ALL);
+
     private RuleCompiler() {}
 
     /**
@@ -50,7 +54,8 @@ public final class RuleCompiler {
                 compilePath(
                         parsePath("reachability.path", requireNonNull(reachability.path()), query),
                         seeds,
-                        query.getPrefixMapping());
+                        query.getPrefixMapping(),
+                        /* usesExtendedProfiles= */ false);
             case QUERY, DEMAND -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
             case MATCH -> PatternRule.compileMatch(patterns);
             case SOLID -> PatternRule.compileSolid(patterns, seeds);
@@ -61,7 +66,11 @@ public final class RuleCompiler {
                 reachability.rule() == Reachability.Rule.DEMAND ? DemandCompiler.compileGuards(query, seeds) : null;
         PathAutomaton required = request.required() == null
                 ? new AutomatonBuilder().buildAutomaton(false, List.of())
-                : compilePath(parsePath("required", request.required(), query), seeds, query.getPrefixMapping());
+                : compilePath(
+                        parsePath("required", request.required(), query),
+                        seeds,
+                        query.getPrefixMapping(),
+                        RULES_WITH_EXTENDED_PROFILES.contains(reachability.rule()));
         return new CompiledRule(
                 seeds, reachability, links, demand, new DocumentScope(reachability.within()), required, patterns);
     }
@@ -134,7 +143,8 @@ public final class RuleCompiler {
         }
     }
 
-    private static PathAutomaton compilePath(Path path, List<String> seeds, PrefixMapping prefixes) {
+    private static PathAutomaton compilePath(
+            Path path, List<String> seeds, PrefixMapping prefixes, boolean usesExtendedProfiles) {
         AutomatonBuilder builder = new AutomatonBuilder();
         int startState = builder.addState();
         int endState = builder.addState();
@@ -142,7 +152,7 @@ public final class RuleCompiler {
         builder.addPath(path, false, startState, endState);
         seeds.forEach(seed -> builder.addStart(seed, startState));
         return builder.buildAutomaton(
-                false, List.of("every term along " + PathWriter.asString(path, new Prologue(prefixes))));
+                usesExtendedProfiles, List.of("every term along " + PathWriter.asString(path, new Prologue(prefixes))));
     }
 
     private static long countCharacters(String text, String characters) {

@@ -9,7 +9,7 @@ import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.Simulation;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares {@code demand} with {@code query} over random queries, webs, response orders and crashes. Each run is also
@@ -22,13 +22,14 @@ class DemandPropertyTest {
     private int prunedCount;
     private int nonEmptyCount;
 
+    /** Most queries with inverse steps have no guards, so it takes more of them to reach the same number of pruned runs. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void hasRowsOfQueryRule(boolean usesInverseSteps) {
-        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+    @CsvSource({"false, false, 1", "true, true, 4", "true, false, 6"})
+    void hasRowsOfQueryRule(boolean usesInverseSteps, boolean isSymmetric, int seedCountFactor) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + seedCountFactor * SEED_COUNT; seed++) {
             Random random = new Random(new Random(seed).nextLong());
             String query = new RandomFeedQueries(random, usesInverseSteps).generateQuery();
-            RandomPods pods = new RandomPods(random, usesInverseSteps);
+            RandomPods pods = new RandomPods(random, isSymmetric);
             try {
                 compareRules(query, pods, random);
             } catch (RuntimeException | AssertionError e) {

@@ -1,5 +1,7 @@
 package io.ltq.engine.evaluation;
 
+import io.ltq.bench.oracle.ArqCorrections;
+import io.ltq.bench.oracle.QueryParameters;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,8 +12,6 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
-import org.apache.jena.query.QueryFactory;
-import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.Table;
@@ -37,8 +37,9 @@ final class ArqOracle {
     private final Op algebra;
 
     ArqOracle(String sparql) {
-        query = QueryFactory.create(sparql, Syntax.syntaxSPARQL_11);
-        algebra = Transformer.transform(new DefectWorkarounds(), Algebra.compile(query));
+        query = QueryParameters.parseQuery(sparql, null);
+        algebra = Transformer.transform(
+                new DefectWorkarounds(), ArqCorrections.correctExpressions(Algebra.compile(query)));
     }
 
     /** Rewrites the algebra to an equivalent one that avoids two defects of ARQ. */

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Behavior that neither the W3C suite nor the random queries cover, or that SPARQL leaves to the engine. */
 class SemanticsTest {
@@ -100,6 +101,40 @@ class SemanticsTest {
                         .finishQuery()
                         .formatRows())
                 .containsExactly(expected);
+    }
+
+    @Test
+    void groupsByExpressionUnderNameOfPatternVariable() {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?tag (COUNT(DISTINCT ?tag) AS ?n) { [] :tag ?tag } GROUP BY (LCASE(?tag) AS ?tag)")
+                .readDocument(":a :tag 'RDF', 'Rdf', 'rdf', 'Java', 1 .");
+
+        assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder("\"rdf\" 3", "\"java\" 1", "- 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            ?age > ?own                   => -
+            !BOUND(?own)                  => :b,:c
+            NOT EXISTS { ?f :owns ?own }  => :c
+            """)
+    void hidesOuterVariablesFromFilterOfStarSubquery(String condition, String expected) {
+        EvaluationDriver driver = startQuery(
+                        "SELECT ?f { :a :own ?own OPTIONAL { SELECT * { ?f :age ?age FILTER(" + condition + ") } } }")
+                .readDocument(":a :own 30 . :b :age 20 ; :owns 1 . :c :age 40 .");
+
+        assertThat(driver.finishQuery().formatRows()).containsExactlyInAnyOrder(expected.split(","));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LIMIT 5"})
+    void createsBlankNodeOfShortConstruct(String modifier) {
+        EvaluationDriver driver = startQuery("CONSTRUCT WHERE { :a :address [ :city ?city ] } " + modifier)
+                .readDocument(":a :address :home . :home :city 'Graz' .");
+
+        assertThat(driver.finishQuery().getRows())
+                .hasSize(2)
+                .allMatch(row -> row.get(0).isBlank() || row.get(2).isBlank());
     }
 
     @Test

@@ -73,6 +73,26 @@ class IncompletePatternsTest {
     }
 
     @Test
+    void countsExtendedProfileForTheStateOfItsOwnSubject() {
+        web.putTurtle("me", "<me> :follows <ann#first> ; :blocks <ann#second> .");
+        web.putTurtle("ann", "<ann#second> <http://www.w3.org/2000/01/rdf-schema#seeAlso> <extended> .");
+        failDocuments("extended");
+
+        assertThat(listLosses(Simulation.createRequest(
+                        "SELECT * { <me> :follows ?f ; :blocks ?b . ?f :p ?x . ?x :r ?z . ?b :q ?y }")))
+                .containsExactly("1 ?b :q ?y");
+    }
+
+    @Test
+    void namesLocalVariableOfSubqueryAsWritten() {
+        failDocuments("list");
+
+        assertThat(listLosses(
+                        Simulation.createRequest("SELECT * { <me> :follows ?l { SELECT ?l { ?l :member ?f } } }")))
+                .containsExactly("1 ?l :member ?f");
+    }
+
+    @Test
     void countsSkippedDocuments() {
         assertThat(listLosses(Simulation.createRequest(FEED).setMaxDocuments(6)))
                 .containsExactly("3 ?like :name ?liker");

@@ -102,6 +102,21 @@ class RequiredDocumentsTest {
                 arguments(fetched.asAnonymousCopy(), "read, anonymous_copy"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"QUERY, blocks", "QUERY, settings", "DEMAND, blocks", "DEMAND, settings", "SOLID, blocks", "ALL, blocks"
+    })
+    void looksInExtendedProfileWhereRuleDoes(Reachability.Rule rule, String deniedPath) {
+        web.putTurtle(
+                "me", "<me> :follows <ann>, <troll> ; <http://www.w3.org/2000/01/rdf-schema#seeAlso> <settings> .");
+        web.putTurtle("settings", "<me> :blockList <blocks> .");
+        QueryRequest.Builder request = createRequest(NAMES).setReachability(Reachability.ofRule(rule));
+        assertThat(Simulation.summarizeManifest(simulation.runQuery(request))).containsEntry("blocks", "read");
+
+        web.putResponse(deniedPath, new FetchResult.Denied(403));
+
+        assertUnavailable(runQuery(request), deniedPath + " is unavailable: denied");
+    }
+
     @Test
     void failsAtDeadline() {
         assertUnavailable(runQuery(createRequest(NAMES).setTimeoutMs(500)), "blocks is unavailable: skipped, deadline");

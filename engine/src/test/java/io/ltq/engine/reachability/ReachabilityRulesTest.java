@@ -33,7 +33,16 @@ class ReachabilityRulesTest {
     @CsvSource(delimiter = ';', textBlock = """
             <a> :p ?x                                     ; a
             <a> :p ?x . ?x a <Class>                      ; a b
-            <a> :p ?x . ?x :q ?x                          ; a
+            <a> :p ?x . ?x :q ?x                          ; a b
+            <a> :p ?x . ?x :q ?y . ?y :r ?x               ; a b c
+            <a> :p ?x . ?x :q ?y . ?x :r ?y               ; a b
+            <a> :p ?x . ?x :q ?y . ?x ^:r ?y              ; a b c
+            <a> :p ?x . ?x :q ?y . ?y :r/:s ?x            ; a b c d
+            VALUES ?me { <a> } ?me :p ?x . ?x :q ?me      ; a b
+            <a> :p ?x { SELECT (1 AS ?n) { ?x :q ?y } }   ; a
+            <a> :p ?x . ?x :q ?y { SELECT ?y { ?y :r ?x . ?x :s [] } }                       ; a b c d
+            <a> :p ?x . ?x :q ?y { SELECT * { ?y :s [] FILTER EXISTS { ?y :r ?x . ?x :s [] } } } ; a b c d
+            { SELECT (1 AS ?m) { <a> :p ?x } } { SELECT (1 AS ?n) { ?x :q ?y } }             ; a
             { <a> :p ?x } UNION { <a> :p ?x }             ; a
             <a> :p/:q ?x                                  ; a b
             <a> :p [ :q [ :r ?x ] ]                       ; a b c
@@ -48,7 +57,8 @@ class ReachabilityRulesTest {
         web.putTurtle("a", "<a> :p <b> ; :unused <other> . <fan> :likes <a> .");
         web.putTurtle("b", "<b> :q <c> ; :p <stranger> .");
         web.putTurtle("c", "<c> :r <d> .");
-        assertThat(listReachedPaths(Simulation.createRequest("SELECT * { " + patterns + " }")))
+        assertThat(Simulation.summarizeManifest(simulation.runQuery("SELECT * { " + patterns + " }"))
+                        .keySet())
                 .containsExactlyInAnyOrder(expectedPaths.split(" ", -1));
     }
 

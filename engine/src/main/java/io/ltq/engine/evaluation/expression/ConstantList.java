@@ -40,7 +40,7 @@ final class ConstantList {
         ExprEvalException error = null;
         for (NodeValue candidate : candidates) {
             try {
-                if (NodeValue.sameValueAs(value, candidate)) {
+                if (Comparisons.areEqual(value, candidate)) {
                     return true;
                 }
             } catch (ExprEvalException e) {

@@ -15,7 +15,6 @@ import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.nodevalue.XSDFuncOp;
 import org.apache.jena.sparql.util.ExprUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,7 @@ public final class Expression {
     public boolean testRow(int[] row, ExpressionContext context) {
         NodeValue value = evaluateValue(row, context);
         try {
-            return value != null && XSDFuncOp.effectiveBooleanValue(value);
+            return value != null && Literals.toBoolean(value);
         } catch (ExprEvalException e) {
             return false;
         }
@@ -113,7 +112,7 @@ public final class Expression {
             return new SlotVariable(variable.asVar(), slotOfVariable.applyAsInt(variable.asVar()));
         }
         if (!(expression instanceof ExprFunction call)) {
-            return expression;
+            return Literals.toValue(expression.getConstant().asNode());
         }
         List<Expr> arguments = new ArrayList<>();
         for (Expr argument : call.getArgs()) {

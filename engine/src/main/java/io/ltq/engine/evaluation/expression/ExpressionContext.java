@@ -7,13 +7,11 @@ import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Instant;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.apache.jena.datatypes.BaseDatatype;
-import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.ARQ;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.function.FunctionEnvBase;
+import org.apache.jena.vocabulary.XSD;
 import org.jspecify.annotations.Nullable;
 
 /** What the expressions of one evaluation share: the current row, NOW(), and conversion between ids and values. */
@@ -48,7 +46,7 @@ public final class ExpressionContext extends FunctionEnvBase {
         }
         budget.chargeSteps(1);
         budget.chargeCharacters(dictionary.getLength(term));
-        NodeValue value = toValue(dictionary.decodeNode(term));
+        NodeValue value = Literals.toValue(dictionary.decodeNode(term));
         if (dictionary.getLength(term) <= MAX_CACHED_TERM_BYTES) {
             cachedTerms[cacheIndex] = term;
             cachedValues[cacheIndex] = value;
@@ -76,18 +74,6 @@ public final class ExpressionContext extends FunctionEnvBase {
         solutionNumber++;
     }
 
-    /** Returns the value of {@code node}; a literal that has none is a value that equals only itself. */
-    static NodeValue toValue(Node node) {
-        if (node.isLiteral() && node.getLiteralDatatype().getClass() == BaseDatatype.class) {
-            return new NodeValueNode(node);
-        }
-        try {
-            return NodeValue.makeNode(node);
-        } catch (IllegalArgumentException e) {
-            return new NodeValueNode(node);
-        }
-    }
-
     NodeValue createBlankNode(String label) {
         String digest = DigestUtils.sha256Hex(solutionNumber + " " + label);
         return NodeValue.makeNode(NodeFactory.createBlankNode("f" + digest.substring(0, 32)));
@@ -95,7 +81,7 @@ public final class ExpressionContext extends FunctionEnvBase {
 
     NodeValue getNow() {
         if (now == null) {
-            now = NodeValue.makeDateTime(Instant.ofEpochMilli(nowEpochMillis).toString());
+            now = Literals.parseValue(Instant.ofEpochMilli(nowEpochMillis).toString(), XSD.dateTime.getURI());
         }
         return now;
     }

@@ -2,35 +2,35 @@ package io.ltq.engine.evaluation.expression;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
-import io.ltq.engine.rdf.TermEncoding;
+import io.ltq.engine.evaluation.expression.ContextFunction.Implementation;
+import io.ltq.engine.evaluation.expression.TemporalFunctions.Field;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
-import org.apache.jena.query.ARQ;
-import org.apache.jena.sparql.expr.E_BNode;
 import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_IRI;
+import org.apache.jena.sparql.expr.E_If;
+import org.apache.jena.sparql.expr.E_LogicalAnd;
+import org.apache.jena.sparql.expr.E_LogicalNot;
+import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotOneOf;
-import org.apache.jena.sparql.expr.E_Now;
 import org.apache.jena.sparql.expr.E_OneOfBase;
-import org.apache.jena.sparql.expr.E_Regex;
-import org.apache.jena.sparql.expr.E_StrAfter;
-import org.apache.jena.sparql.expr.E_StrBefore;
-import org.apache.jena.sparql.expr.E_StrConcat;
-import org.apache.jena.sparql.expr.E_StrContains;
-import org.apache.jena.sparql.expr.E_StrDatatype;
-import org.apache.jena.sparql.expr.E_StrEncodeForURI;
-import org.apache.jena.sparql.expr.E_StrReplace;
 import org.apache.jena.sparql.expr.Expr;
-import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.nodevalue.XSDFuncOp;
 import org.apache.jena.sparql.function.FunctionRegistry;
-import org.apache.jena.vocabulary.XSD;
+import org.apache.jena.sparql.sse.Tags;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the implementation of each function: Jena's, or a replacement where Jena's is unbounded or keeps state. */
+/**
+ * Chooses the implementation of each function: Jena's, or a replacement where Jena's deviates from SPARQL 1.1, takes
+ * more than linear time or keeps state.
+ */
 final class FunctionLibrary {
     private FunctionLibrary() {}
 
@@ -43,52 +43,126 @@ final class FunctionLibrary {
         if (call instanceof E_Function extension) {
             return createCast(extension.getFunctionIRI(), arguments);
         }
-        if (call instanceof E_OneOfBase test && test.getRHS().getList().stream().allMatch(Expr::isConstant)) {
-            return createMembershipTest(test, arguments.get(0));
+        if (call instanceof E_OneOfBase) {
+            Expr test = createMembershipTest(arguments);
+            return call instanceof E_NotOneOf ? new E_LogicalNot(test) : test;
         }
-        ContextFunction.Implementation replacement = findReplacement(call);
+        if (call instanceof E_If) {
+            return new E_If(toCondition(arguments.get(0)), arguments.get(1), arguments.get(2));
+        }
+        if (call instanceof E_LogicalNot || call instanceof E_LogicalAnd || call instanceof E_LogicalOr) {
+            return ExpressionTrees.copyCall(
+                    call, arguments.stream().map(FunctionLibrary::toCondition).toList());
+        }
+        Implementation replacement = findReplacement(call);
         return replacement == null
                 ? ExpressionTrees.copyCall(call, arguments)
                 : new ContextFunction(new ExprList(arguments), replacement);
     }
 
-    private static ContextFunction.@Nullable Implementation findReplacement(ExprFunction call) {
-        if (call instanceof E_Regex) {
-            return new RegexFunctions()::matchText;
+    private static @Nullable Implementation findReplacement(ExprFunction call) {
+        if (call instanceof E_IRI iri) {
+            return (values, context) ->
+                    StringFunctions.createIri(values.get(0), iri.getParserBase(), context.getBudget());
         }
-        if (call instanceof E_StrReplace) {
-            return new RegexFunctions()::replaceText;
-        }
-        if (call instanceof E_StrContains || call instanceof E_StrBefore || call instanceof E_StrAfter) {
-            return (arguments, context) -> searchText((ExprFunction2) call, arguments, context);
-        }
-        if (call instanceof E_StrConcat) {
-            return (arguments, context) -> concatenateStrings(arguments);
-        }
-        if (call instanceof E_StrEncodeForURI) {
-            return (arguments, context) -> encodeForUri(arguments.get(0));
-        }
-        if (call instanceof E_StrDatatype) {
-            return (arguments, context) -> createTypedLiteral(arguments.get(0), arguments.get(1));
-        }
-        if (call instanceof E_BNode.BNode1) {
-            return (arguments, context) -> context.createBlankNode(getSimpleString(arguments.get(0)));
-        }
-        return call instanceof E_Now ? (arguments, context) -> context.getNow() : null;
+        return switch (call.getFunctionSymbol().getSymbol()) {
+            case Tags.tagEQ -> ofPredicate(Comparisons::areEqual);
+            case Tags.tagNE -> ofPredicate((first, second) -> !Comparisons.areEqual(first, second));
+            case Tags.tagLT -> ofPredicate(Comparisons::isLess);
+            case Tags.tagLE -> ofPredicate(Comparisons::isLessOrEqual);
+            case Tags.tagGT -> ofPredicate((left, right) -> Comparisons.isLess(right, left));
+            case Tags.tagGE -> ofPredicate((left, right) -> Comparisons.isLessOrEqual(right, left));
+            case Tags.tagAdd -> ofArithmetic(Arithmetic::addValues);
+            case Tags.tagSubtract -> ofArithmetic(Arithmetic::subtractValues);
+            case Tags.tagMultiply -> ofArithmetic(Arithmetic::multiplyValues);
+            case Tags.tagDivide -> ofArithmetic(Arithmetic::divideValues);
+            case Tags.tagNumRound -> ofUnary(Arithmetic::roundNumber);
+            case Tags.tagYear -> ofField(Field.YEAR);
+            case Tags.tagMonth -> ofField(Field.MONTH);
+            case Tags.tagDay -> ofField(Field.DAY);
+            case Tags.tagHours -> ofField(Field.HOURS);
+            case Tags.tagMinutes -> ofField(Field.MINUTES);
+            case Tags.tagSeconds -> ofField(Field.SECONDS);
+            case Tags.tagTZ -> ofUnary(TemporalFunctions::getZone);
+            case Tags.tagTimezone -> ofUnary(TemporalFunctions::getZoneOffset);
+            case Tags.tagNow -> (values, context) -> context.getNow();
+            case Tags.tagRegex -> new RegexFunctions()::matchText;
+            case Tags.tagReplace -> new RegexFunctions()::replaceText;
+            case Tags.tagStrContains, Tags.tagStrBefore, Tags.tagStrAfter ->
+                (values, context) -> StringFunctions.searchText((ExprFunction2) call, values, context.getBudget());
+            case Tags.tagStrLowercase -> ofCaseConversion(LetterCase::toLowerCase);
+            case Tags.tagStrUppercase -> ofCaseConversion(LetterCase::toUpperCase);
+            case Tags.tagSubstr -> (values, context) -> StringFunctions.takeSubstring(values);
+            case Tags.tagConcat -> (values, context) -> StringFunctions.concatenateStrings(values);
+            case Tags.tagStrEncodeForURI -> ofUnary(StringFunctions::encodeForUri);
+            case Tags.tagStr -> ofUnary(StringFunctions::toLexicalForm);
+            case Tags.tagLangMatches -> ofPredicate(StringFunctions::matchesLanguage);
+            case Tags.tagStrLang ->
+                (values, context) -> StringFunctions.createTaggedLiteral(values.get(0), values.get(1));
+            case Tags.tagStrDatatype ->
+                (values, context) -> StringFunctions.createTypedLiteral(values.get(0), values.get(1));
+            case Tags.tagBNode ->
+                call.numArgs() == 0
+                        ? null
+                        : (values, context) -> context.createBlankNode(StringFunctions.getSimpleString(values.get(0)));
+            default -> null;
+        };
     }
 
-    private static Expr createMembershipTest(E_OneOfBase test, Expr operand) {
-        ConstantList constants = new ConstantList(
-                test.getRHS().getList().stream().map(Expr::getConstant).toList());
-        boolean isNegated = test instanceof E_NotOneOf;
+    private static Implementation ofUnary(UnaryOperator<NodeValue> function) {
+        return (values, context) -> function.apply(values.get(0));
+    }
+
+    private static Implementation ofPredicate(BiPredicate<NodeValue, NodeValue> predicate) {
+        return (values, context) -> NodeValue.booleanReturn(predicate.test(values.get(0), values.get(1)));
+    }
+
+    private static Implementation ofField(Field field) {
+        return ofUnary(value -> TemporalFunctions.getField(value, field));
+    }
+
+    private static Implementation ofCaseConversion(UnaryOperator<String> converter) {
+        return (values, context) -> StringFunctions.convertCase(values.get(0), converter, context.getBudget());
+    }
+
+    /** Exact arithmetic is quadratic in the number of digits. */
+    private static Implementation ofArithmetic(BinaryOperator<NodeValue> operator) {
+        return (values, context) -> {
+            int digitCount = countDigits(values.get(0)) + countDigits(values.get(1));
+            context.getBudget().chargeSteps(digitCount * digitCount / 256);
+            return operator.apply(values.get(0), values.get(1));
+        };
+    }
+
+    private static int countDigits(NodeValue value) {
+        if (value.isDecimal()) {
+            return Math.max(value.getDecimal().precision(), value.getDecimal().scale());
+        }
+        return value instanceof DurationValue || value instanceof TemporalValue
+                ? value.asString().length()
+                : 0;
+    }
+
+    private static Expr toCondition(Expr operand) {
         return new ContextFunction(
-                new ExprList(operand),
-                (values, context) ->
-                        NodeValue.booleanReturn(constants.containsValue(values.get(0), context) != isNegated));
+                new ExprList(operand), ofUnary(value -> NodeValue.booleanReturn(Literals.toBoolean(value))));
+    }
+
+    private static Expr createMembershipTest(List<Expr> arguments) {
+        List<Expr> members = arguments.subList(1, arguments.size());
+        if (!members.stream().allMatch(Expr::isConstant)) {
+            return new MembershipTest(new ExprList(arguments));
+        }
+        ConstantList constants =
+                new ConstantList(members.stream().map(Expr::getConstant).toList());
+        return new ContextFunction(
+                new ExprList(arguments.get(0)),
+                (values, context) -> NodeValue.booleanReturn(constants.containsValue(values.get(0), context)));
     }
 
     private static Expr createCast(String iri, List<Expr> arguments) {
-        if (!iri.startsWith(XSD.NS) || !FunctionRegistry.get().isRegistered(iri)) {
+        if (!FunctionRegistry.get().isRegistered(iri)
+                || !(TypeMapper.getInstance().getTypeByName(iri) instanceof XSDDatatype datatype)) {
             throw new LtqException(
                     ErrorCode.UNSUPPORTED_QUERY,
                     "function <" + iri + "> is not supported; use the SPARQL 1.1 built-in functions and XSD casts");
@@ -97,62 +171,6 @@ final class FunctionLibrary {
             throw new LtqException(
                     ErrorCode.INVALID_QUERY, "cast <" + iri + "> takes 1 argument, got " + arguments.size());
         }
-        Expr operand = iri.equals(XSDDatatype.XSDstring.getURI())
-                ? arguments.get(0)
-                : new ContextFunction(new ExprList(arguments), (values, context) -> prepareCastOperand(values.get(0)));
-        E_Function cast = new E_Function(iri, new ExprList(operand));
-        cast.buildFunction(ARQ.getContext());
-        return cast;
-    }
-
-    private static NodeValue prepareCastOperand(NodeValue operand) {
-        if (operand.isBoolean()) {
-            // A cast yields the canonical form, but Jena would keep "0" and "1".
-            return NodeValue.booleanReturn(operand.getBoolean());
-        }
-        if (operand.asString().length() > TermEncoding.MAX_VALUE_LENGTH) {
-            throw new ExprEvalException(
-                    "a cast operand has more than " + TermEncoding.MAX_VALUE_LENGTH + " characters");
-        }
-        return operand;
-    }
-
-    /** Charges for the worst case of the JDK's substring search, which compares about 16 characters at a time. */
-    private static NodeValue searchText(ExprFunction2 function, List<NodeValue> arguments, ExpressionContext context) {
-        long textLength = arguments.get(0).getString().length();
-        long substringLength = arguments.get(1).getString().length();
-        context.getBudget().chargeCharacters(Math.max(0, textLength - substringLength) * substringLength / 16);
-        return function.eval(arguments.get(0), arguments.get(1));
-    }
-
-    private static NodeValue concatenateStrings(List<NodeValue> arguments) {
-        ValueLimits.checkStringLength(
-                "CONCAT",
-                arguments.stream()
-                        .mapToLong(argument -> argument.getString().length())
-                        .sum());
-        return XSDFuncOp.strConcat(arguments);
-    }
-
-    private static NodeValue encodeForUri(NodeValue text) {
-        ValueLimits.checkStringLength("ENCODE_FOR_URI", text.getString().length());
-        NodeValue encoded = XSDFuncOp.strEncodeForURI(text);
-        ValueLimits.checkStringLength("ENCODE_FOR_URI", encoded.getString().length());
-        return encoded;
-    }
-
-    private static NodeValue createTypedLiteral(NodeValue lexicalForm, NodeValue datatype) {
-        if (!datatype.isIRI()) {
-            throw new ExprEvalException("the datatype argument of STRDT must be an IRI");
-        }
-        return ExpressionContext.toValue(TermEncoding.createTypedLiteral(
-                getSimpleString(lexicalForm), datatype.asNode().getURI()));
-    }
-
-    static String getSimpleString(NodeValue argument) {
-        if (!argument.isString()) {
-            throw new ExprEvalException("the argument must be a string without a language tag");
-        }
-        return argument.getString();
+        return new ContextFunction(new ExprList(arguments), ofUnary(value -> Casts.castValue(value, datatype)));
     }
 }

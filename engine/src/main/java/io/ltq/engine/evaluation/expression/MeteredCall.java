@@ -11,14 +11,22 @@ import org.apache.jena.sparql.function.FunctionEnv;
 
 /** Wraps a function call: charges for it, checks the size of its result, and makes its failures expression errors. */
 final class MeteredCall extends ExprFunction1 {
+    /** Variables are charged when they are decoded, and calls when they return. */
+    private final long constantCharacterCount;
+
     MeteredCall(Expr call) {
         super(call, "metered");
+        constantCharacterCount = call.getFunction().getArgs().stream()
+                .filter(Expr::isConstant)
+                .mapToLong(constant -> constant.getConstant().asString().length())
+                .sum();
     }
 
     @Override
     protected NodeValue evalSpecial(Binding binding, FunctionEnv environment) {
         StepBudget budget = ((ExpressionContext) environment).getBudget();
         budget.chargeSteps(1 + expr.getFunction().numArgs());
+        budget.chargeCharacters(constantCharacterCount);
         try {
             NodeValue result = expr.eval(binding, environment);
             if (result.isString() || result.isLangString()) {
@@ -30,7 +38,8 @@ final class MeteredCall extends ExprFunction1 {
         } catch (LtqException | ExprEvalException e) {
             throw e;
         } catch (RuntimeException e) {
-            // Jena reports some invalid arguments, such as a malformed language tag, with other exception types.
+            // Jena and the JDK report some invalid arguments, such as a year that overflows, with other exception
+            // types.
             throw new ExprEvalException("invalid function argument", e);
         }
     }

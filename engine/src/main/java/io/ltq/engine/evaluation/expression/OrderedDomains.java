@@ -2,7 +2,6 @@ package io.ltq.engine.evaluation.expression;
 
 import java.util.List;
 import java.util.stream.Stream;
-import javax.xml.datatype.DatatypeConstants;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.vocabulary.XSD;
 
@@ -24,15 +23,16 @@ public final class OrderedDomains {
 
     /** Returns the positive number of the domain of {@code value}, or {@link #NO_DOMAIN}. */
     public static int findDomain(NodeValue value) {
-        boolean isTemporal = value.isDate() || value.isDateTime();
-        int datatypeIndex =
-                isTemporal || value.isNumber() || value.isString() ? DATATYPES.indexOf(value.getDatatypeURI()) : -1;
+        boolean isOrdered = value instanceof TemporalValue
+                || value.isString()
+                || (value.isNumber() && !Double.isNaN(value.getDouble()));
+        int datatypeIndex = isOrdered ? DATATYPES.indexOf(value.getDatatypeURI()) : -1;
         if (datatypeIndex < 0) {
             return NO_DOMAIN;
         }
-        int offsetMinutes = isTemporal ? value.getDateTime().getTimezone() : DatatypeConstants.FIELD_UNDEFINED;
-        int zoneIndex =
-                offsetMinutes == DatatypeConstants.FIELD_UNDEFINED ? 0 : 1 + MAX_ZONE_OFFSET_MINUTES + offsetMinutes;
+        int zoneIndex = value instanceof TemporalValue time && !time.getZone().isEmpty()
+                ? 1 + MAX_ZONE_OFFSET_MINUTES + time.getZoneOffsetSeconds() / 60
+                : 0;
         return 1 + datatypeIndex + zoneIndex * DATATYPES.size();
     }
 }

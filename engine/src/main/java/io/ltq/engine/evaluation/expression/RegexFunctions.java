@@ -6,10 +6,8 @@ import io.ltq.engine.evaluation.state.StepBudget;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.jena.graph.Node;
-import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.NodeValue;
-import org.apache.jena.sparql.expr.nodevalue.NodeValueOps;
 import org.jspecify.annotations.Nullable;
 
 /** One call site of REGEX or REPLACE. Matching is charged to the step budget, which stops a runaway match. */
@@ -21,33 +19,37 @@ final class RegexFunctions {
 
     /** Implements REGEX(text, pattern [, flags]). */
     NodeValue matchText(List<NodeValue> arguments, ExpressionContext context) {
-        Node text = NodeValueOps.checkAndGetStringLiteral("REGEX", arguments.get(0));
-        String source = FunctionLibrary.getSimpleString(arguments.get(1));
+        String text = arguments.get(0).getString();
+        String source = StringFunctions.getSimpleString(arguments.get(1));
         String flags = getFlags(arguments, 2);
         Matcher matcher = createMatcher(
                 text, flags.contains("q") ? source : stripLeadingWildcard(source), flags, context.getBudget());
         return NodeValue.booleanReturn(findNextMatch(matcher));
     }
 
-    /** Implements REPLACE(text, pattern, replacement [, flags]). Like Jena, it replaces no empty match but the first. */
+    /** Implements REPLACE(text, pattern, replacement [, flags]). */
     NodeValue replaceText(List<NodeValue> arguments, ExpressionContext context) {
-        Node text = NodeValueOps.checkAndGetStringLiteral("REPLACE", arguments.get(0));
-        String replacement = arguments.get(2).getString();
-        long groupReferenceCount =
-                replacement.chars().filter(character -> character == '$').count();
-        String source = FunctionLibrary.getSimpleString(arguments.get(1));
-        Matcher matcher = createMatcher(text, source, getFlags(arguments, 3), context.getBudget());
-        StringBuilder result = new StringBuilder();
-        for (boolean isFirst = true; findNextMatch(matcher); isFirst = false) {
-            if (isFirst || matcher.end() > matcher.start()) {
-                context.getBudget().chargeCharacters(replacement.length());
-                ValueLimits.checkStringLength(
-                        "REPLACE", result.length() + groupReferenceCount * getLongestGroupLength(matcher));
-                matcher.appendReplacement(result, replacement);
-            }
+        String text = arguments.get(0).getString();
+        String source = StringFunctions.getSimpleString(arguments.get(1));
+        String flags = getFlags(arguments, 3);
+        StepBudget budget = context.getBudget();
+        Matcher emptyMatcher = createMatcher("", source, flags, budget);
+        if (findNextMatch(emptyMatcher)) {
+            throw new ExprEvalException("the pattern of REPLACE matches the empty string");
         }
-        ValueLimits.checkStringLength("REPLACE", matcher.appendTail(result).length());
-        return NodeValue.makeNode(NodeFactory.createLiteralLang(result.toString(), text.getLiteralLanguage()));
+        ReplacementTemplate template = new ReplacementTemplate(
+                StringFunctions.getSimpleString(arguments.get(2)), flags.contains("q"), emptyMatcher.groupCount());
+        Matcher matcher = createMatcher(text, source, flags, budget);
+        StringBuilder result = new StringBuilder();
+        int copiedIndex = 0;
+        while (findNextMatch(matcher)) {
+            budget.chargeCharacters(arguments.get(2).getString().length());
+            template.appendReplacement(result.append(text, copiedIndex, matcher.start()), matcher::group);
+            copiedIndex = matcher.end();
+        }
+        ValueLimits.checkStringLength(
+                "REPLACE", result.append(text, copiedIndex, text.length()).length());
+        return StringFunctions.replaceLexicalForm(arguments.get(0), result.toString());
     }
 
     /** A leading {@code .*} does not change whether a pattern occurs, but makes the search quadratic. */
@@ -57,7 +59,7 @@ final class RegexFunctions {
                 : source;
     }
 
-    private Matcher createMatcher(Node text, String source, String flags, StepBudget budget) {
+    private Matcher createMatcher(String text, String source, String flags, StepBudget budget) {
         CompiledPattern compiled = lastPattern;
         if (compiled == null
                 || !compiled.source().equals(source)
@@ -66,7 +68,7 @@ final class RegexFunctions {
             budget.chargeSteps(source.length());
             lastPattern = compiled;
         }
-        return MeteredRegex.createMatcher(compiled.pattern(), text.getLiteralLexicalForm(), budget);
+        return MeteredRegex.createMatcher(compiled.pattern(), text, budget);
     }
 
     private static boolean findNextMatch(Matcher matcher) {
@@ -81,15 +83,7 @@ final class RegexFunctions {
         }
     }
 
-    private static int getLongestGroupLength(Matcher matcher) {
-        int length = 0;
-        for (int group = 0; group <= matcher.groupCount(); group++) {
-            length = Math.max(length, matcher.end(group) - matcher.start(group));
-        }
-        return length;
-    }
-
     private static String getFlags(List<NodeValue> arguments, int index) {
-        return index < arguments.size() ? FunctionLibrary.getSimpleString(arguments.get(index)) : "";
+        return index < arguments.size() ? StringFunctions.getSimpleString(arguments.get(index)) : "";
     }
 }

@@ -4,46 +4,46 @@ import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.evaluation.state.StateRegistry;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.rdf.TermEncoding;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.TimeZone;
-import javax.xml.datatype.DatatypeConstants;
-import javax.xml.datatype.XMLGregorianCalendar;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
-import org.apache.jena.sparql.util.NodeCmp;
 
 /**
- * The order of ORDER BY, MIN and MAX over term ids; unbound comes first. The common cases compare bytes or one cached
- * number per term, and the rest is left to Jena. A dateTime without a time zone is taken to be in UTC.
+ * The order of ORDER BY, MIN and MAX over term ids; unbound comes first. It is total, and agrees with {@code <} wherever
+ * that is true. The common cases compare bytes or one cached number per term. A time without a zone is in UTC.
  */
 public final class TermOrder {
-    private static final TimeZone UTC = TimeZone.getTimeZone("UTC");
-    private static final Kind[] KINDS = Kind.values();
+    // The kinds of terms, in ascending order.
+    private static final int BLANK_NODE = 0;
+    private static final int IRI = 1;
+    private static final int STRING = 2;
+    private static final int TAGGED_STRING = 3;
+    private static final int NUMBER = 4;
+    private static final int BOOLEAN = 5;
+    private static final int FIRST_TEMPORAL_TYPE = 6;
+    private static final int DURATION = FIRST_TEMPORAL_TYPE + TemporalValue.Type.values().length;
+    private static final int NO_VALUE = DURATION + 1;
 
-    private enum Kind {
-        IRI,
-        STRING,
-        NUMBER,
-        DATE_TIME,
-        /** A literal without a value. Jena would still try to compare the values of its list and map datatypes. */
-        OPAQUE,
-        OTHER
-    }
-
-    private static final int BYTES_PER_CACHED_TERM = 48;
+    private static final int BYTES_PER_CACHED_TERM = 64;
+    private static final int BYTES_PER_STEP = 4_096;
 
     private final TermDictionary dictionary;
     private final ExpressionContext context;
     private final StateRegistry registry;
-    private final Int2IntOpenHashMap kindOrdinals = new Int2IntOpenHashMap();
-    /** For numbers and dateTimes: a rounded value, which decides the order wherever two of them differ. */
+    private final Int2IntOpenHashMap kinds = new Int2IntOpenHashMap();
+
+    /** For the kinds from NUMBER to DURATION: a rounded value, which decides the order wherever two of them differ. */
     private final Int2DoubleOpenHashMap magnitudes = new Int2DoubleOpenHashMap();
+
+    /** The number of bytes of a term's encoding before its language tag or datatype. */
+    private final Int2IntOpenHashMap lexicalLengths = new Int2IntOpenHashMap();
 
     private final IntSet utcTerms = new IntOpenHashSet();
 
@@ -53,14 +53,30 @@ public final class TermOrder {
         this.registry = registry;
     }
 
+    /** Orders by value, and equal values by spelling, so that only the same term ties. */
     public int compareTerms(int first, int second) {
+        int order = compareValues(first, second);
+        return order != 0 ? order : compareSpellings(first, second);
+    }
+
+    /** Returns 0 for equal values, such as 1 and 1.0. */
+    public int compareValues(int first, int second) {
         if (first == second || first == NONE || second == NONE) {
             return Integer.compare(first, second);
         }
         context.getBudget().chargeSteps(1);
-        Kind kind = getKind(first);
-        int order = kind == getKind(second) ? compareWithinKind(kind, first, second) : 0;
-        return order != 0 ? order : NodeValue.compareAlways(context.decodeValue(first), context.decodeValue(second));
+        int kind = getKind(first);
+        int order = Integer.compare(kind, getKind(second));
+        return order != 0 ? order : compareWithinKind(kind, first, second);
+    }
+
+    /** Orders terms of equal value by lexical form, then by datatype. */
+    public int compareSpellings(int first, int second) {
+        if (first == second) {
+            return 0;
+        }
+        int order = compareLexicalForms(first, second);
+        return order != 0 ? order : compareSuffixes(first, second);
     }
 
     /** Returns true only if both terms are times in UTC and differ, so that {@code <} agrees with this order. */
@@ -68,68 +84,128 @@ public final class TermOrder {
         return utcTerms.contains(first) && utcTerms.contains(second) && magnitudes.get(first) != magnitudes.get(second);
     }
 
-    /** Returns the order, or 0 if it cannot be decided without decoding the terms. */
-    private int compareWithinKind(Kind kind, int first, int second) {
-        return switch (kind) {
-            case IRI, STRING -> compareEncodings(first, second);
-            case NUMBER, DATE_TIME -> Double.compare(magnitudes.get(first), magnitudes.get(second));
-            case OPAQUE ->
-                NodeCmp.compareRDFTerms(
-                        context.decodeValue(first).asNode(),
-                        context.decodeValue(second).asNode());
-            case OTHER -> 0;
-        };
+    private int compareWithinKind(int kind, int first, int second) {
+        if (kind == TAGGED_STRING) {
+            int order = compareSuffixes(first, second);
+            return order != 0 ? order : compareLexicalForms(first, second);
+        }
+        if (kind == NO_VALUE) {
+            return compareSpellings(first, second);
+        }
+        if (kind < NUMBER) {
+            return compareLexicalForms(first, second);
+        }
+        int order = Double.compare(magnitudes.get(first), magnitudes.get(second));
+        return order != 0 ? order : compareExactly(context.decodeValue(first), context.decodeValue(second));
+    }
+
+    /** Requires values of one kind and magnitude. */
+    private static int compareExactly(NodeValue first, NodeValue second) {
+        if (!isFinite(first) || !isFinite(second)) {
+            return Boolean.compare(isFinite(second), isFinite(first)) * (first.getDouble() < 0 ? -1 : 1);
+        }
+        int order = computeMagnitude(first).compareTo(computeMagnitude(second));
+        return order == 0 && first instanceof DurationValue left && second instanceof DurationValue right
+                ? left.getMonths().compareTo(right.getMonths())
+                : order;
+    }
+
+    private static boolean isFinite(NodeValue value) {
+        return !value.isNumber() || value.isDecimal() || Double.isFinite(value.getDouble());
+    }
+
+    /** A double counts as the shortest decimal that rounds to it, so 0.1e0 ties with 0.1. */
+    private static BigDecimal computeMagnitude(NodeValue value) {
+        if (value instanceof TemporalValue time) {
+            return time.computeEpochSeconds();
+        }
+        if (value instanceof DurationValue duration) {
+            return duration.computeMagnitude();
+        }
+        if (value.isBoolean()) {
+            return value.getBoolean() ? BigDecimal.ONE : BigDecimal.ZERO;
+        }
+        return value.isDecimal() ? value.getDecimal() : BigDecimal.valueOf(value.getDouble());
+    }
+
+    private int compareLexicalForms(int first, int second) {
+        return compareBytes(first, 0, getLexicalLength(first), second, 0, getLexicalLength(second));
+    }
+
+    private int compareSuffixes(int first, int second) {
+        return compareBytes(
+                first,
+                getLexicalLength(first),
+                dictionary.getLength(first),
+                second,
+                getLexicalLength(second),
+                dictionary.getLength(second));
     }
 
     /** The byte order of UTF-8 is the code point order that SPARQL prescribes. */
-    private int compareEncodings(int first, int second) {
+    private int compareBytes(int first, int firstStart, int firstEnd, int second, int secondStart, int secondEnd) {
         int firstOffset = dictionary.getOffset(first);
         int secondOffset = dictionary.getOffset(second);
+        context.getBudget().chargeSteps(Math.min(firstEnd - firstStart, secondEnd - secondStart) / BYTES_PER_STEP);
         return Arrays.compareUnsigned(
                 dictionary.getArray(first),
-                firstOffset,
-                firstOffset + dictionary.getLength(first),
+                firstOffset + firstStart,
+                firstOffset + firstEnd,
                 dictionary.getArray(second),
-                secondOffset,
-                secondOffset + dictionary.getLength(second));
+                secondOffset + secondStart,
+                secondOffset + secondEnd);
     }
 
-    private Kind getKind(int term) {
-        int ordinal = kindOrdinals.getOrDefault(term, -1);
-        if (ordinal < 0) {
-            ordinal = classifyTerm(term).ordinal();
-            kindOrdinals.put(term, ordinal);
+    private int getLexicalLength(int term) {
+        if (!dictionary.isLiteral(term)) {
+            return dictionary.getLength(term);
+        }
+        return lexicalLengths.computeIfAbsent(
+                term,
+                (int literal) -> TermEncoding.findLexicalEnd(
+                                dictionary.getArray(literal),
+                                dictionary.getOffset(literal),
+                                dictionary.getLength(literal))
+                        - dictionary.getOffset(literal));
+    }
+
+    private int getKind(int term) {
+        int kind = kinds.getOrDefault(term, -1);
+        if (kind < 0) {
+            kind = classifyTerm(term);
+            kinds.put(term, kind);
             registry.addRetainedBytes(BYTES_PER_CACHED_TERM);
         }
-        return KINDS[ordinal];
+        return kind;
     }
 
-    private Kind classifyTerm(int term) {
-        if (dictionary.isIri(term)) {
-            return Kind.IRI;
+    private int classifyTerm(int term) {
+        if (!dictionary.isLiteral(term)) {
+            return dictionary.isIri(term) ? IRI : BLANK_NODE;
         }
         OptionalLong epochMillis = UtcDateTimes.findEpochMillis(dictionary.decodeTerm(term));
         if (epochMillis.isPresent()) {
             context.getBudget().chargeSteps(1);
             utcTerms.add(term);
-            magnitudes.put(term, (double) epochMillis.getAsLong());
-            return Kind.DATE_TIME;
+            magnitudes.put(term, epochMillis.getAsLong() / 1e3);
+            return FIRST_TEMPORAL_TYPE + TemporalValue.Type.DATE_TIME.ordinal();
         }
         NodeValue value = context.decodeValue(term);
         if (value.isNumber()) {
-            magnitudes.put(term, value.getDouble());
-            return Kind.NUMBER;
+            // The sum turns a negative zero into a positive one.
+            magnitudes.put(term, value.getDouble() + 0.0);
+            return NUMBER;
         }
-        if (value.isDateTime()) {
-            XMLGregorianCalendar dateTime = value.getDateTime();
-            TimeZone zone = dateTime.getTimezone() == DatatypeConstants.FIELD_UNDEFINED ? UTC : null;
-            magnitudes.put(term, (double)
-                    dateTime.toGregorianCalendar(zone, Locale.ROOT, null).getTimeInMillis());
-            return Kind.DATE_TIME;
+        if (value.isString() || value.isLangString()) {
+            return value.isString() ? STRING : TAGGED_STRING;
         }
-        if (value.isLiteral() && value instanceof NodeValueNode) {
-            return Kind.OPAQUE;
+        if (value instanceof NodeValueNode) {
+            return NO_VALUE;
         }
-        return value.isString() ? Kind.STRING : Kind.OTHER;
+        magnitudes.put(term, computeMagnitude(value).doubleValue());
+        if (value instanceof TemporalValue time) {
+            return FIRST_TEMPORAL_TYPE + time.getType().ordinal();
+        }
+        return value.isBoolean() ? BOOLEAN : DURATION;
     }
 }

@@ -21,6 +21,13 @@ public final class ValueLimits {
         }
     }
 
+    /** Raises an expression error if a typed literal with {@code lexicalForm} would have no value. */
+    static void checkValueLength(String lexicalForm) {
+        if (lexicalForm.length() > TermEncoding.MAX_VALUE_LENGTH) {
+            throw new ExprEvalException("a value has more than " + TermEncoding.MAX_VALUE_LENGTH + " characters");
+        }
+    }
+
     /** Raises an expression error, as XPath prescribes for numeric overflow, if {@code value} has too many digits. */
     static void checkDigitCount(NodeValue value) {
         if (value.isDecimal()) {

@@ -2,6 +2,7 @@ package io.ltq.engine.evaluation.join;
 
 import static io.ltq.engine.evaluation.state.RowTable.NO_ROW;
 
+import io.ltq.engine.evaluation.expression.Comparisons;
 import io.ltq.engine.evaluation.expression.OrderedDomains;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
@@ -10,7 +11,6 @@ import io.ltq.engine.evaluation.state.IntColumn;
 import io.ltq.engine.evaluation.state.RowIndex;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
-import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.NodeValue;
 
 /**
@@ -76,8 +76,8 @@ final class RunningExtremum extends Operator implements ObsoleteRows {
         int previousIndex = domain == OrderedDomains.NO_DOMAIN ? NO_ROW : candidatesByKey.findMatch(row);
         if (previousIndex != NO_ROW) {
             int previousTerm = candidates.getCell(previousIndex, candidates.getColumn(extremum.valueSlot()));
-            int order = NodeValue.compare(value, context.getExpressions().decodeValue(previousTerm));
-            if (order != (extremum.isMaximum() ? Expr.CMP_GREATER : Expr.CMP_LESS)) {
+            NodeValue previous = context.getExpressions().decodeValue(previousTerm);
+            if (!(extremum.isMaximum() ? Comparisons.isLess(previous, value) : Comparisons.isLess(value, previous))) {
                 return;
             }
             supersededFlags.setValue(previousIndex, 1);

@@ -176,10 +176,11 @@ final class GroupAccumulators {
             part[GROUP] = groupIndex;
             for (int index = partsByGroup.findMatch(part); index != NO_ROW; index = partsByGroup.getNextMatch(index)) {
                 parts.readRow(index, part);
-                if (part[TERM] == NONE) {
+                NodeValue value = part[TERM] == NONE ? null : expressions.decodeValue(part[TERM]);
+                if (value == null || value.isBlank()) {
                     return NONE;
                 }
-                String text = expressions.decodeValue(part[TERM]).asString();
+                String text = value.asString();
                 length += Math.max(1, text.length() + aggregate.separator().length());
                 ValueLimits.checkStringLength("GROUP_CONCAT", length);
                 texts.add(text);

@@ -3,17 +3,24 @@ package io.ltq.engine.evaluation.planner;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.modifier.Aggregate;
+import io.ltq.engine.evaluation.modifier.ExtendNode;
 import io.ltq.engine.evaluation.modifier.GroupNode;
 import io.ltq.engine.evaluation.plan.PlanNode;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.apache.jena.sparql.algebra.OpVars;
 import org.apache.jena.sparql.algebra.op.OpGroup;
+import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.core.VarExprList;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.aggregate.AggAvgDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggCountDistinct;
 import org.apache.jena.sparql.expr.aggregate.AggCountVarDistinct;
@@ -39,14 +46,30 @@ final class GroupPlanner {
 
     PlanNode planGroup(OpGroup op, Scope scope) {
         VarExprList keys = op.getGroupVars();
-        keys.forEachExpr(input::addBinding);
+        // A key may have the name of a variable of the pattern, which keeps its value until the rows are grouped.
+        Set<Var> patternVariables = OpVars.visibleVars(op.getSubOp());
+        Map<Var, Var> temporariesByKey = new LinkedHashMap<>();
+        keys.forEachExpr((key, expression) -> {
+            if (patternVariables.contains(key)) {
+                temporariesByKey.put(key, context.createVariable());
+            }
+            input.addBinding(temporariesByKey.getOrDefault(key, key), expression);
+        });
         List<Aggregate> aggregates = new ArrayList<>();
         for (ExprAggregator aggregate : op.getAggregators()) {
             aggregates.add(planAggregate(aggregate.getAggregator(), context.getSlot(aggregate.getVar())));
         }
-        SlotSet keySlots = context.getSlots(keys.getVars()).union(scope.getPartitionSlots());
+        SlotSet keySlots = context.getSlots(keys.getVars().stream()
+                        .map(key -> temporariesByKey.getOrDefault(key, key))
+                        .toList())
+                .union(scope.getPartitionSlots());
         PlanNode requiredKeys = keys.isEmpty() ? new JoinBuilder(context, scope).buildJoin() : null;
-        return new GroupNode(input.getPlan(), keySlots, aggregates, requiredKeys);
+        PlanNode plan = new GroupNode(input.getPlan(), keySlots, aggregates, requiredKeys);
+        for (Map.Entry<Var, Var> entry : temporariesByKey.entrySet()) {
+            plan = new ExtendNode(
+                    plan, context.getSlot(entry.getKey()), context.compileExpression(new ExprVar(entry.getValue())));
+        }
+        return plan;
     }
 
     private Aggregate planAggregate(Aggregator aggregator, int resultSlot) {

@@ -10,6 +10,7 @@ import io.ltq.engine.evaluation.scan.ValuesNode;
 import io.ltq.engine.evaluation.syntax.AlgebraTranslator;
 import java.util.List;
 import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Op;
@@ -21,6 +22,7 @@ import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.graph.NodeTransformLib;
 
 /** Plans one query of any of the four forms. */
 public final class QueryPlanner {
@@ -63,12 +65,18 @@ public final class QueryPlanner {
 
     private PlanNode planConstruct(PlanNode solutions, List<Var> triple) {
         List<List<Node>> template = query.getConstructTemplate().getTriples().stream()
+                .map(pattern -> NodeTransformLib.transform(QueryPlanner::toTemplateNode, pattern))
                 .map(TriplePattern::listNodes)
                 .toList();
         Expr isValidTriple = new E_LogicalAnd(
                 new E_LogicalNot(new E_IsLiteral(new ExprVar(triple.get(0)))), new E_IsIRI(new ExprVar(triple.get(1))));
         return new TemplateNode(solutions, template, context::getSlot, context.listSlots(triple))
                 .addFilter(context.compileExpression(isValidTriple));
+    }
+
+    /** The template of CONSTRUCT WHERE is the pattern, in which Jena has replaced each blank node by a variable. */
+    private static Node toTemplateNode(Node node) {
+        return Var.isBlankNodeVar(node) ? NodeFactory.createBlankNode(node.getName()) : node;
     }
 
     /** Plans the concise bounded description: the triples of each resource and of the blank nodes it leads to. */

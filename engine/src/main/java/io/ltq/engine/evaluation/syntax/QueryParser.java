@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.jena.datatypes.BaseDatatype;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.irix.IRIException;
@@ -21,7 +22,9 @@ import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.ParseException;
 import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11;
@@ -105,6 +108,16 @@ public final class QueryParser extends SPARQLParser11 {
         hasExplicitBase = true;
     }
 
+    /** Jena's algebra has no projection for {@code SELECT *}, so the subquery would not be a scope of its own. */
+    @Override
+    protected Query endSubSelect(int line, int column) {
+        Query subquery = super.endSubSelect(line, column);
+        if (!subquery.hasGroupBy() && !subquery.getProjectVars().isEmpty()) {
+            subquery.setQueryResultStar(false);
+        }
+        return subquery;
+    }
+
     @Override
     protected String resolveIRI(String iri, int line, int column) {
         boolean isAbsolute = SCHEME.matcher(iri).lookingAt();
@@ -149,6 +162,14 @@ public final class QueryParser extends SPARQLParser11 {
         }
         LimitingTokenizer.checkValueLength(token, lexicalForm);
         return TermEncoding.createTypedLiteral(lexicalForm, datatypeIri);
+    }
+
+    /** Jena would parse the literal again, and refuse the query if a field overflows its representation. */
+    @Override
+    protected Expr asExpr(Node node) {
+        return node.isLiteral() && node.getLiteralDatatype().getClass() == BaseDatatype.class
+                ? new NodeValueNode(node)
+                : super.asExpr(node);
     }
 
     private Query readQuery() throws ParseException {

@@ -28,11 +28,12 @@ final class ChainSet {
     /**
      * What the chains within one conjunction reach.
      *
-     * @param forwardTerms the terms that they reach without a step from object to subject
+     * @param forwardPatterns the patterns that they reach without a step from object to subject
+     * @param forwardTerms the terms that they reach in that way
      */
-    record Coverage(Set<List<Step>> chains, BitSet patterns, Set<Node> terms, Set<Node> forwardTerms) {}
+    record Coverage(
+            Set<List<Step>> chains, BitSet patterns, BitSet forwardPatterns, Set<Node> terms, Set<Node> forwardTerms) {}
 
-    private final ScopeAnalysis analysis;
     private final ConditionTable table;
     private final Map<Node, List<Step>> stepsBySource = new LinkedHashMap<>();
     private final List<List<Step>> chains = new ArrayList<>();
@@ -40,7 +41,7 @@ final class ChainSet {
     private final Map<Conjunction, Coverage> coveragesByConjunction = new HashMap<>();
 
     ChainSet(ScopeAnalysis analysis, Set<Node> seeds) {
-        this.analysis = analysis;
+
         this.table = analysis.getTable();
         for (int id : analysis.getConjunctions().keySet()) {
             if (table.getCondition(id) instanceof Condition.Pattern pattern) {
@@ -85,19 +86,12 @@ final class ChainSet {
         reachedTerms.add(end);
         for (Step step : stepsBySource.getOrDefault(end, List.of())) {
             List<Step> extended = Stream.concat(chain.stream(), Stream.of(step)).toList();
-            // The query rule compares variables by name, so it takes a subquery's variable for its outer namesake.
-            Node name = analysis.getOriginalName(step.target());
-            Node visited = extended.stream()
-                    .map(Step::source)
-                    .filter(source -> source.isVariable()
-                            && analysis.getOriginalName(source).equals(name))
-                    .findFirst()
-                    .orElse(null);
-            if ((visited == null || visited.equals(step.target()))
-                    && chain.stream().noneMatch(earlier -> earlier.pattern() == step.pattern())) {
+            if (chain.stream().noneMatch(earlier -> earlier.pattern() == step.pattern())) {
                 chains.add(extended);
                 UnguardableException.requireAtMost(chains.size(), MAX_CHAINS, "chains");
-                if (visited == null && step.target().isVariable()) {
+                if (step.target().isVariable()
+                        && extended.stream()
+                                .noneMatch(earlier -> earlier.source().equals(step.target()))) {
                     extendChain(extended, step.target());
                 }
             }
@@ -109,7 +103,11 @@ final class ChainSet {
         Set<Var> valuesVariables = table.collectVariables(
                 ConditionTable.selectIds(conditions, id -> table.getCondition(id) instanceof Condition.Values));
         Coverage coverage = new Coverage(
-                Collections.newSetFromMap(new IdentityHashMap<>()), new BitSet(), new HashSet<>(), new HashSet<>());
+                Collections.newSetFromMap(new IdentityHashMap<>()),
+                new BitSet(),
+                new BitSet(),
+                new HashSet<>(),
+                new HashSet<>());
         for (List<Step> chain : chains) {
             Node start = chain.get(0).source();
             if ((!start.isVariable() || valuesVariables.contains(start))
@@ -120,6 +118,7 @@ final class ChainSet {
                 coverage.terms().add(lastStep.target());
                 coverage.forwardTerms().add(start);
                 if (chain.stream().noneMatch(Step::isInverse)) {
+                    coverage.forwardPatterns().set(lastStep.pattern());
                     coverage.forwardTerms().add(lastStep.target());
                 }
             }

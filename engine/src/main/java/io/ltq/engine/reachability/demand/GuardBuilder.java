@@ -3,6 +3,7 @@ package io.ltq.engine.reachability.demand;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.reachability.DocumentScope;
+import io.ltq.engine.reachability.PathDirections;
 import io.ltq.engine.reachability.demand.ChainSet.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -60,18 +61,22 @@ final class GuardBuilder {
     }
 
     /**
-     * Unless a chain within the solutions themselves leads to a pattern, it can match in any document that {@code query}
-     * reads, so none may be held back.
+     * Unless a chain within the solutions themselves leads to the subjects of a pattern's triples, it can match in any
+     * document that {@code query} reads, so none may be held back.
      */
     private void requireCovered(int id, Conjunction conjunction) {
         ChainSet.Coverage coverage = chains.getCoverage(conjunction);
         Condition condition = table.getCondition(id);
         if (condition instanceof Condition.Pattern pattern) {
             Node graph = pattern.graph();
-            if (!coverage.patterns().get(id)
-                    && (graph == null
-                            || (graph.isVariable() && !coverage.terms().contains(graph)))) {
+            if (graph != null && (!graph.isVariable() || coverage.terms().contains(graph))) {
+                return;
+            }
+            if (!coverage.patterns().get(id)) {
                 throw new UnguardableException("a triple pattern is not connected to a seed in its own scope");
+            }
+            if (!coverage.forwardPatterns().get(id) || PathDirections.hasInverseStep(pattern.triple())) {
+                throw new UnguardableException("a triple pattern is reached only from its object");
             }
         } else if (condition instanceof Condition.GraphName graph
                 && (graph.name().isVariable()

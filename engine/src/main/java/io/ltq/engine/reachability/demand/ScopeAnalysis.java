@@ -105,10 +105,6 @@ final class ScopeAnalysis {
         return seedVariables;
     }
 
-    Node getOriginalName(Node node) {
-        return rootScope.getOriginalName(node);
-    }
-
     Var createVariable(String stem) {
         return rootScope.createVariable(stem);
     }
@@ -234,7 +230,7 @@ final class ScopeAnalysis {
         Operand result = input;
         for (Expr filter : ExprList.splitConjunction(filters)) {
             if (ExpressionTrees.isPure(filter)) {
-                Expr renamed = filter.applyNodeTransform(environment.scope()::renameNode);
+                Expr renamed = environment.scope().renameExpression(filter);
                 if (input.boundVariables().containsAll(renamed.getVarsMentioned())) {
                     result = result.joinWith(createFilter(new Condition.Filter(renamed)));
                 }

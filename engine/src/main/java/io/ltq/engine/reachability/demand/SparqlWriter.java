@@ -3,6 +3,7 @@ package io.ltq.engine.reachability.demand;
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,12 +36,11 @@ final class SparqlWriter {
 
     private final Query query;
     private final PrefixMapping prefixes;
-    private final SerializationContext context;
+    private final NodeToLabelMap labels = new NodeToLabelMap();
 
     SparqlWriter(Query query) {
         this.query = query;
         this.prefixes = query.getPrefixMapping();
-        this.context = new SerializationContext(prefixes, new NodeToLabelMap());
     }
 
     /** Returns {@code text} with the literal of {@code nowEpochMillis} in place of each call of NOW(). */
@@ -85,10 +85,9 @@ final class SparqlWriter {
 
     /** Returns {@code expression} in parentheses. */
     String formatExpression(Expr expression) {
-        IndentedLineBuffer text = new IndentedLineBuffer();
-        ExprUtils.fmtSPARQL(text, expression, context);
+        String text = formatSyntax((buffer, context) -> ExprUtils.fmtSPARQL(buffer, expression, context));
         boolean isOperator = expression instanceof ExprFunction call && call.getOpName() != null;
-        return labelBlankNodes(isOperator ? text.asString() : "(" + text.asString() + ")");
+        return labelBlankNodes(isOperator ? text : "(" + text + ")");
     }
 
     /** Returns the items of a SELECT or GROUP BY clause. */
@@ -105,9 +104,16 @@ final class SparqlWriter {
     }
 
     String formatElement(Element element) {
-        IndentedLineBuffer text = new IndentedLineBuffer();
-        FormatterElement.format(text, context, element);
-        return labelBlankNodes(text.asString().strip());
+        return labelBlankNodes(formatSyntax((buffer, context) -> FormatterElement.format(buffer, context, element))
+                .strip());
+    }
+
+    private String formatSyntax(BiConsumer<IndentedLineBuffer, SerializationContext> writer) {
+        return PatternFormatter.formatSyntax(prefixes, labels, context -> {
+            IndentedLineBuffer buffer = new IndentedLineBuffer();
+            writer.accept(buffer, context);
+            return buffer.asString();
+        });
     }
 
     private static String labelBlankNodes(String text) {

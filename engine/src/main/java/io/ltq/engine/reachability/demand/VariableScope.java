@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability.demand;
 
+import io.ltq.engine.evaluation.expression.ExpressionTrees;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction;
+import org.apache.jena.sparql.expr.ExprVar;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,7 @@ final class VariableScope {
     static final Var LINK_THRESHOLD = Var.alloc("linkThreshold");
 
     private final Set<Var> takenNames;
-    private final Map<Node, Node> originalNames;
+
     private final Map<Var, Var> localNames = new HashMap<>();
     private final @Nullable VariableScope parent;
     private final Collection<Var> sharedVariables;
@@ -33,7 +37,7 @@ final class VariableScope {
 
     private VariableScope(Set<Var> takenNames, @Nullable VariableScope parent, Collection<Var> sharedVariables) {
         this.takenNames = takenNames;
-        this.originalNames = parent == null ? new HashMap<>() : parent.originalNames;
+
         this.parent = parent;
         this.sharedVariables = sharedVariables;
     }
@@ -47,20 +51,21 @@ final class VariableScope {
         if (parent != null && sharedVariables.contains(variable)) {
             return parent.renameVariable(variable);
         }
-        return localNames.computeIfAbsent(variable, unused -> {
-            Var renamed = createVariable(variable.isNamedVar() ? variable.getVarName() : "node");
-            originalNames.put(renamed, variable);
-            return renamed;
-        });
-    }
-
-    /** Returns the variable of the query text that was renamed to {@code node}, or else {@code node}. */
-    Node getOriginalName(Node node) {
-        return originalNames.getOrDefault(node, node);
+        return localNames.computeIfAbsent(
+                variable, unused -> createVariable(variable.isNamedVar() ? variable.getVarName() : "node"));
     }
 
     Node renameNode(Node node) {
         return node.isVariable() ? renameVariable(Var.alloc(node)) : node;
+    }
+
+    /** Requires that {@code expression} has no EXISTS. Unlike Jena's transformation, this parses no constant again. */
+    Expr renameExpression(Expr expression) {
+        if (expression instanceof ExprFunction call) {
+            return ExpressionTrees.copyCall(
+                    call, call.getArgs().stream().map(this::renameExpression).toList());
+        }
+        return expression.isVariable() ? new ExprVar(renameVariable(expression.asVar())) : expression;
     }
 
     /** Returns a new variable whose name starts with {@code stem}. */

@@ -211,6 +211,7 @@ final class PathLinkExtractor implements LinkExtractor {
         } else if (automaton.usesExtendedProfile(state)) {
             if (!ownDocument.isSettled()
                     && ownDocument.getProfileSubject() == NONE
+                    && ownDocument.getFirstState() == state
                     && ownDocument.getDiscoveringVisit() == visit) {
                 ownDocument.setProfileSubject(term);
             } else if (mayHaveProfileLinks(ownDocument)) {

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Walks a request's {@code required} path, and fails the query if one of its documents is unavailable. Confined to the
  * query's thread.
  *
- * <p>The walk is the {@code path} rule over a table of its own, so it does not depend on the query's rule. Each of its
+ * <p>The walk has a table of its own, so it does not depend on the links that the query's rule follows. Each of its
  * documents is a <i>copy</i> of one in the query's table, which is the one that is requested, and gets its outcome.
  */
 public final class RequiredDocuments implements LinkExtractor {

@@ -37,7 +37,7 @@ class UtcDateTimesTest {
             OptionalLong epochMillis = UtcDateTimes.findEpochMillis(term);
             if (epochMillis.isPresent()) {
                 parsedCount++;
-                NodeValue expected = ExpressionContext.toValue(TermEncoding.toNode(term));
+                NodeValue expected = NodeValue.makeNode(TermEncoding.toNode(term));
                 assertThat(epochMillis)
                         .as(term.value())
                         .hasValue(expected.getDateTime().toGregorianCalendar().getTimeInMillis());
