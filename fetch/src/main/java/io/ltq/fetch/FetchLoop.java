@@ -48,6 +48,7 @@ final class FetchLoop implements SchedulerHost {
     private final EventLoop eventLoop;
     private final LoopRouter router;
     private final SendAuthority authority;
+    private final SharedPauses sharedPauses;
     private final RunningClock clock;
     private final PodHttpClient client;
     private final long maxFlushIntervalNanos;
@@ -78,6 +79,7 @@ final class FetchLoop implements SchedulerHost {
             LoopRouter router,
             SendAuthority authority,
             CacheBudget cacheBudget,
+            SharedPauses pauses,
             TimeSource timeSource) {}
 
     FetchLoop(int loopIndex, EventLoop eventLoop, Connector connector, SharedParts shared) {
@@ -85,6 +87,7 @@ final class FetchLoop implements SchedulerHost {
         this.eventLoop = eventLoop;
         router = shared.router();
         authority = shared.authority();
+        sharedPauses = shared.pauses();
         maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
         clock = new RunningClock(shared.timeSource());
         lastTickNanos = clock.getMonotonicNanos();
@@ -96,6 +99,7 @@ final class FetchLoop implements SchedulerHost {
                 this,
                 shared.authority(),
                 shared.cacheBudget(),
+                sharedPauses,
                 clock,
                 counters,
                 shared.config().hedgeDelay());
@@ -260,6 +264,7 @@ final class FetchLoop implements SchedulerHost {
         }
         if (NANOSECONDS.toSeconds(clock.getNanos()) != currentSecond) {
             currentSecond = NANOSECONDS.toSeconds(clock.getNanos());
+            sharedPauses.removeEndedPauses();
             double meanDemand = router.getLoops().stream()
                     .mapToInt(loop -> loop.spreader.getDemandPerSecond())
                     .average()

@@ -35,6 +35,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final LoopRouter router;
     private final ClientResources resources;
     private final CacheBudget cacheBudget;
+    private final SharedPauses sharedPauses;
     private final CredentialRegistry credentials;
 
     /**
@@ -66,7 +67,9 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         router = new LoopRouter(policySupplier, loopCount);
         resources = new ClientResources(config);
         cacheBudget = new CacheBudget(config.cacheBytes(), loopCount);
-        FetchLoop.SharedParts shared = new FetchLoop.SharedParts(config, router, authority, cacheBudget, timeSource);
+        sharedPauses = new SharedPauses(timeSource);
+        FetchLoop.SharedParts shared =
+                new FetchLoop.SharedParts(config, router, authority, cacheBudget, sharedPauses, timeSource);
         List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
@@ -103,6 +106,10 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     public CompletableFuture<Void> stopUnauthorizedSends() {
         return CompletableFuture.allOf(
                 router.getLoops().stream().map(FetchLoop::stopUnauthorizedSends).toArray(CompletableFuture[]::new));
+    }
+
+    public SharedPauses getSharedPauses() {
+        return sharedPauses;
     }
 
     public long getCount(FetchCounter counter) {

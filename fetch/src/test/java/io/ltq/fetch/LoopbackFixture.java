@@ -34,6 +34,9 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.junit.jupiter.api.AfterEach;
 
 /** A fetcher that may contact only the test's own servers. Tests change its fields before the first request. */
@@ -91,9 +94,17 @@ abstract class LoopbackFixture {
 
     /** Starts a server for the host {@code pod.test}. */
     TestServer startTlsServer(Protocol protocol, X509Bundle issuer, Consumer<Call> handler) throws Exception {
+        return startTlsServer(protocol, issuer, "pod.test", handler);
+    }
+
+    TestServer startTlsServer(Protocol protocol, X509Bundle issuer, String certificateName, Consumer<Call> handler)
+            throws Exception {
         X509Bundle leaf = new CertificateBuilder()
                 .subject("CN=pod")
-                .addSanDnsName("pod.test")
+                .addExtensionOctetString(
+                        Extension.subjectAlternativeName.getId(),
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.dNSName, certificateName)).getEncoded())
                 .buildIssuedBy(issuer);
         SslContext tls = SslContextBuilder.forServer(leaf.getKeyPair().getPrivate(), leaf.getCertificatePath())
                 .applicationProtocolConfig(new ApplicationProtocolConfig(

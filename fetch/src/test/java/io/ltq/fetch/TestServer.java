@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -112,6 +114,7 @@ final class TestServer implements AutoCloseable {
     private final Channel listener;
     volatile Http2Settings settings = Http2Settings.defaultSettings().maxHeaderListSize(100_000);
     volatile boolean announcesHeadLimit = true;
+    volatile boolean alsoAcceptsHttp1;
     /** An HTTP/2 connection is closed when it receives more RST_STREAM frames within 30 s; 0 means no limit. */
     volatile int maxResetCount = 200;
 
@@ -125,16 +128,11 @@ final class TestServer implements AutoCloseable {
                     if (tls != null) {
                         channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
-                    if (protocol == Protocol.HTTP_1) {
-                        addCallHandler(channel, new HttpServerCodec(16_384, 100_000, 8192));
-                        return;
+                    if (alsoAcceptsHttp1) {
+                        channel.pipeline().addLast(new ProtocolDetector());
+                    } else {
+                        addProtocolHandlers(channel, protocol);
                     }
-                    channel.pipeline()
-                            .addLast(
-                                    createHttp2Codec(),
-                                    new Http2MultiplexHandler(createInitializer(stream ->
-                                            addCallHandler(stream, new Http2StreamFrameToHttpObjectCodec(true)))),
-                                    new CallHandler());
                 }))
                 .bind(NetUtil.LOCALHOST4, 0)
                 .syncUninterruptibly()
@@ -176,8 +174,31 @@ final class TestServer implements AutoCloseable {
         return codec;
     }
 
+    private void addProtocolHandlers(Channel channel, Protocol channelProtocol) {
+        if (channelProtocol == Protocol.HTTP_1) {
+            addCallHandler(channel, new HttpServerCodec(16_384, 100_000, 8192));
+            return;
+        }
+        channel.pipeline()
+                .addLast(
+                        createHttp2Codec(),
+                        new Http2MultiplexHandler(createInitializer(
+                                stream -> addCallHandler(stream, new Http2StreamFrameToHttpObjectCodec(true)))),
+                        new CallHandler());
+    }
+
     private void addCallHandler(Channel channel, ChannelHandler codec) {
         channel.pipeline().addLast(codec, new HttpObjectAggregator(65_536), new CallHandler());
+    }
+
+    /** The HTTP/2 preface starts with PRI, and a request with GET. */
+    private final class ProtocolDetector extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> decoded) {
+            addProtocolHandlers(
+                    context.channel(), input.getByte(input.readerIndex()) == 'P' ? Protocol.HTTP_2 : Protocol.HTTP_1);
+            context.pipeline().remove(this);
+        }
     }
 
     private final class CallHandler extends SimpleChannelInboundHandler<FullHttpRequest> {

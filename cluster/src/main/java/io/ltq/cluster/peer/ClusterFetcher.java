@@ -129,7 +129,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
         return new FetchEndpoint(
                 new RequestSender(connection, context, router, bodyDownloader),
                 bodyDownloader,
-                new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget));
+                new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget),
+                new PauseRelay(connection, localFetcher.getSharedPauses()));
     }
 
     private @Nullable RequestSender findSender(Member member) {

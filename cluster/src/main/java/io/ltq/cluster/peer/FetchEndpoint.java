@@ -6,7 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
 /** Dispatches one connection's frames to this node's two roles on it, executor and owner. */
-record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, RequestServer server) implements PeerHandler {
+record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, RequestServer server, PauseRelay pauseRelay)
+        implements PeerHandler {
     @Override
     public void onFrame(byte type, ByteBuf input) {
         switch (type) {
@@ -26,6 +27,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.POOL_DELAY -> sender.readPoolDelay(input);
             case Frames.OCCUPANCY -> sender.readOccupancy(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
+            case Frames.POD_PAUSE -> pauseRelay.readPause(input);
             default -> throw new CorruptedFrameException("unknown frame type " + type);
         }
     }
@@ -48,6 +50,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
         server.reportFaultDelays();
         server.releaseExpiredReservations();
         sender.recordFaultDelays();
+        pauseRelay.sendNewPauses();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.SharedPauses;
 import java.util.function.IntConsumer;
 
 /** Fetches from the pods that this node owns. Thread-safe. */
@@ -16,6 +17,8 @@ public interface LocalFetcher {
 
     /** Returns how many of the open requests wait for this node's CPU rather than for their pod. */
     long getBacklogCount();
+
+    SharedPauses getSharedPauses();
 
     static LocalFetcher of(PodFetcher podFetcher) {
         return new LocalFetcher() {
@@ -32,6 +35,11 @@ public interface LocalFetcher {
             @Override
             public long getBacklogCount() {
                 return podFetcher.getBacklogCount();
+            }
+
+            @Override
+            public SharedPauses getSharedPauses() {
+                return podFetcher.getSharedPauses();
             }
         };
     }

@@ -8,6 +8,8 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.SharedPauses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -32,6 +34,7 @@ final class ScriptedFetcher implements LocalFetcher {
     final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
+    final SharedPauses sharedPauses = new SharedPauses(TimeSource.SYSTEM);
     volatile long faultDelayNanos;
     volatile boolean poolDelayed;
     volatile long backlogCount;
@@ -52,6 +55,11 @@ final class ScriptedFetcher implements LocalFetcher {
     @Override
     public long getBacklogCount() {
         return backlogCount;
+    }
+
+    @Override
+    public SharedPauses getSharedPauses() {
+        return sharedPauses;
     }
 
     @Override

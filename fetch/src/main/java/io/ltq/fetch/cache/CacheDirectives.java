@@ -1,12 +1,16 @@
 package io.ltq.fetch.cache;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.OriginRules;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +37,24 @@ public record CacheDirectives(
     private static final Pattern PUBLIC_READ = Pattern.compile(
             "(?:^|,)\\s*+public\\s*+=\\s*+\"[\\w\\s]{0,64}?\\bread\\b[\\w\\s]*+\"", Pattern.CASE_INSENSITIVE);
 
+    /** A quoted comma separates nothing. */
+    private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"(?:[^\"\\\\]|\\\\.)*+\"?|[^,])++");
+
     /** The fields that determine the directives. Servers send few distinct combinations, so it serves as a memo key. */
     record Fields(
             @Nullable CharSequence cacheControl,
             @Nullable CharSequence vary,
             @Nullable CharSequence wacAllow,
             int ageSeconds) {
-        static Fields of(ResponseHead head) {
+        /** The age is that of Age or, for a response that may have a lifetime, by which Date precedes {@code sentAtMillis}. */
+        static Fields of(ResponseHead head, long sentAtMillis) {
+            Instant date = head.getField(Field.CACHE_CONTROL) == null ? null : head.getTime(Field.DATE);
+            long apparentAgeSeconds = date == null ? 0 : MILLISECONDS.toSeconds(sentAtMillis) - date.getEpochSecond();
             return new Fields(
-                    head.getField(Field.CACHE_CONTROL),
-                    head.getField(Field.VARY),
-                    head.getField(Field.WAC_ALLOW),
-                    parseAge(head.getField(Field.AGE)));
+                    head.getField(Field.CACHE_CONTROL), head.getField(Field.VARY), head.getField(Field.WAC_ALLOW), (int)
+                            Math.max(
+                                    parseAge(head.getField(Field.AGE)),
+                                    Math.min(apparentAgeSeconds, Integer.MAX_VALUE)));
         }
 
         /** Of several values, as a chain of caches may send, the first counts (RFC 9111, section 5.1). */
@@ -82,6 +92,10 @@ public record CacheDirectives(
                 && PUBLIC_READ.matcher(fields.wacAllow()).find();
         boolean storable = !control.containsKey("no-store") && !vary.containsKey("*");
         boolean reusable = storable && !control.containsKey("no-cache");
+        if (control.containsKey("private")) {
+            // It applies only to shared caches, which may not store this response.
+            control.remove("s-maxage");
+        }
         int maxAge = control.getOrDefault("max-age", control.getOrDefault("s-maxage", 0));
         int lifetime = Math.max(0, Math.min(maxAge, control.getOrDefault("s-maxage", maxAge))) - fields.ageSeconds();
         boolean variesByCredential = vary.containsKey("authorization") || vary.containsKey("dpop");
@@ -104,9 +118,9 @@ public record CacheDirectives(
     /** Maps each name in a comma-separated list to its least numeric argument, or to -1. */
     private static Map<String, Integer> parseList(@Nullable CharSequence value) {
         Map<String, Integer> arguments = new HashMap<>();
-        for (String element :
-                Objects.toString(value, "").toLowerCase(Locale.ROOT).split(",", -1)) {
-            String[] parts = element.split("=", 2);
+        Matcher elements = LIST_ELEMENT.matcher(Objects.toString(value, "").toLowerCase(Locale.ROOT));
+        while (elements.find()) {
+            String[] parts = elements.group().split("=", 2);
             int argument = parts.length == 2
                     ? ResponseHead.parseNumber(parts[1].replace("\"", "").strip())
                     : -1;

@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -58,7 +59,9 @@ public final class ResponseCache {
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
         StoredResponse entry =
                 scope.isAnonymous() || credentialedCount > 0 ? entries.get(computeKey(url, scope)) : null;
-        if (entry == null || !entry.matchesRequest(url, scope, rules)) {
+        if (entry == null
+                || clock.getMonotonicNanos() - entry.sentAtNanos >= FetchConfig.CACHE_IDLE_TIMEOUT.toNanos()
+                || !entry.matchesRequest(url, scope, rules)) {
             return null;
         }
         entry.wasRead = true;

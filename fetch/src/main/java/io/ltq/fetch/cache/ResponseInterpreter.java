@@ -7,9 +7,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.BaseIri;
 import io.ltq.engine.rdf.ContextLinks;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.rdf.TermBuffer;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.credential.CredentialScope;
@@ -25,8 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.apache.jena.rfc3986.IRI3986;
-import org.apache.jena.rfc3986.IRIParseException;
 import org.jspecify.annotations.Nullable;
 
 /** Maps HTTP responses to the outcomes of the manifest. Confined to one event loop. */
@@ -37,6 +37,8 @@ public final class ResponseInterpreter {
     /** A proxy may join repeated Content-Type fields, of which the last counts. A quoted comma separates nothing. */
     private static final Pattern EARLIER_CONTENT_TYPES =
             Pattern.compile("^(?:(?:[^\",]|\"[^\"]*+\")*+,\\s*+(?=\\w++/))*+");
+
+    private static final Pattern NON_IRI_CHARACTER = Pattern.compile("[\\x00-\\x20<>\"{}|^`\\\\]");
 
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(
@@ -85,14 +87,14 @@ public final class ResponseInterpreter {
                         head.getStatus(),
                         addContextLinks(getContentType(head), request.url(), head),
                         Validators.findEntityTag(request.url(), head),
-                        CacheDirectives.Fields.of(head),
+                        CacheDirectives.Fields.of(head, request.sentAtMillis()),
                         request.sentAtNanos()));
     }
 
     /** Interprets any other response. {@code revalidated} is the stored response whose entity tag the request had. */
     public PodResponse interpretHead(SentRequest request, ResponseHead head, @Nullable PodResponse revalidated) {
         int status = head.getStatus();
-        CacheDirectives.Fields fields = CacheDirectives.Fields.of(head);
+        CacheDirectives.Fields fields = CacheDirectives.Fields.of(head, request.sentAtMillis());
         if (status == 304 && revalidated != null && revalidated.result() instanceof FetchResult.Fetched stored) {
             CharSequence entityTag = head.getField(Field.ETAG);
             Metadata metadata = new Metadata(
@@ -138,18 +140,14 @@ public final class ResponseInterpreter {
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
     public static @Nullable String resolveReference(DocumentUrl base, String fieldValue) {
         // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
-        String reference = new String(fieldValue.getBytes(ISO_8859_1), UTF_8).split("#", 2)[0].replace(" ", "%20");
-        if (DocumentUrl.parse(reference) != null) {
-            return reference;
-        }
-        try {
-            String target = IRI3986.createSyntax(base.text())
-                    .resolve(IRI3986.createSyntax(reference))
-                    .str();
-            return DocumentUrl.parse(target) == null ? null : target;
-        } catch (IRIParseException e) {
-            return null;
-        }
+        byte[] reference = NON_IRI_CHARACTER
+                .matcher(fieldValue.split("#", 2)[0])
+                .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)))
+                .getBytes(ISO_8859_1);
+        TermBuffer resolved = new TermBuffer();
+        new BaseIri(base.text().getBytes(UTF_8)).resolveReference(reference, 0, reference.length, true, resolved);
+        String target = new String(resolved.removeFrom(0), UTF_8);
+        return DocumentUrl.parse(target) == null ? null : target;
     }
 
     private PodResponse createDocument(SentRequest request, Content content, Metadata metadata) {
@@ -188,6 +186,10 @@ public final class ResponseInterpreter {
 
     private static FetchResult resolveRedirect(DocumentUrl url, ResponseHead head) {
         String location = head.getField(Field.LOCATION);
+        if (location != null && location.contains(ResponseHead.LOCATION_SEPARATOR)) {
+            return new FetchResult.Missed(
+                    Reason.HTTP_ERROR, head.getStatus(), "The redirect has several Location fields");
+        }
         String target = location == null ? null : resolveReference(url, location);
         return target == null
                 ? new FetchResult.Missed(

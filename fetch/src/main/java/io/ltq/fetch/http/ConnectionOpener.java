@@ -116,8 +116,8 @@ final class ConnectionOpener {
 
         void startConnecting() {
             scheduleCheck(getReplacementDelayNanos(startNanos));
-            CompletableFuture<Channel> channel =
-                    client.connector.openChannel(pool.rules, TlsContexts.HTTP_2_OR_1, this::recordStep);
+            CompletableFuture<Channel> channel = client.connector.openChannel(
+                    pool.rules, pool.http1Only ? TlsContexts.HTTP_1_ONLY : TlsContexts.HTTP_2_OR_1, this::recordStep);
             pendingStep = channel;
             channel.thenCompose(this::startProtocol).whenComplete(this::endAttempt);
         }
@@ -141,7 +141,7 @@ final class ConnectionOpener {
         }
 
         private long getReplacementDelayNanos(long nowNanos) {
-            if (!pool.origin.secure() && !pool.rules.http2PriorKnowledge()) {
+            if (!pool.origin.secure() && !pool.mayUseHttp2()) {
                 return pacer.getReplacementDelayNanos();
             }
             // A busy server would have to accept the abandoned connection first, and then its replacement.

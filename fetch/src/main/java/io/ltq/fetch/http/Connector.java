@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 
 /**
  * Establishes every outgoing connection: DNS, the address guard, TCP and TLS. It connects to the very address that it
@@ -161,6 +162,10 @@ public final class Connector implements AutoCloseable {
                     .getContext(protocols)
                     .newHandler(channel.alloc(), origin.host(), origin.port());
             tls.setHandshakeTimeoutMillis(0);
+            boolean hasIrregularName = IrregularHostNames.isIrregular(origin.host());
+            if (hasIrregularName) {
+                IrregularHostNames.configureEngine(tls.engine(), origin.host());
+            }
             ChannelHandler errorHandler = new ChannelInboundHandlerAdapter() {
                 @Override
                 public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -170,11 +175,18 @@ public final class Connector implements AutoCloseable {
             channel.pipeline().addLast(tls, errorHandler);
             stepListener.run();
             tls.handshakeFuture().addListener(handshake -> {
-                if (handshake.isSuccess()) {
+                if (!handshake.isSuccess()) {
+                    result.completeExceptionally(handshake.cause());
+                    return;
+                }
+                try {
+                    if (hasIrregularName) {
+                        IrregularHostNames.verifyCertificateName(tls.engine(), origin.host());
+                    }
                     channel.pipeline().remove(errorHandler);
                     result.complete(channel);
-                } else {
-                    result.completeExceptionally(handshake.cause());
+                } catch (SSLException e) {
+                    result.completeExceptionally(e);
                 }
             });
         }

@@ -63,6 +63,9 @@ public interface Exchange {
     /** Returns whether the request was {@link Failure.Kind#INTERRUPTED} so often that it must be tried alone on a connection. */
     boolean requiresOwnConnection();
 
+    /** Returns whether this is the retry of a request that failed with {@link Failure.Kind#HTTP_1_REQUIRED}. */
+    boolean requiresHttp1();
+
     /** Returns whether a query still waits for the response. */
     boolean isNeeded();
 

@@ -24,6 +24,8 @@ public record Failure(Kind kind, int httpStatus, String detail) {
         INTERRUPTED,
         /** The server did not process the request, or congestion on the path or in this process ended it. */
         REFUSED,
+        /** The server asks for this request over HTTP/1.1. */
+        HTTP_1_REQUIRED,
         /** This process ended the exchange: it lost its authority, or no query needs the response. */
         WITHDRAWN
     }

@@ -71,6 +71,8 @@ final class Http2Failures {
         overloaded |= error == Http2Error.ENHANCE_YOUR_CALM;
         if (error == Http2Error.REFUSED_STREAM) {
             transfer.failUnprocessed(failure.detail());
+        } else if (error == Http2Error.HTTP_1_1_REQUIRED) {
+            transfer.failTransfer(new Failure(Failure.Kind.HTTP_1_REQUIRED, failure.detail()));
         } else if (overloaded || DECODING_ERRORS.contains(error)) {
             failSuspect(transfer, failure);
         } else {

@@ -25,6 +25,8 @@ final class OriginPool {
     final ExchangeQueue queue = new ExchangeQueue();
     final ConnectionOpener opener;
     final ServerLimits limits;
+    /** Whether this is the origin's pool for the requests that it refuses over HTTP/2. */
+    final boolean http1Only;
 
     /** Since when {@link #queue} has not been empty. */
     long backlogStartNanos;
@@ -47,7 +49,8 @@ final class OriginPool {
 
     private boolean dispatchRequested;
 
-    OriginPool(PodHttpClient client, OriginRules rules, @Nullable OriginPool sharedPool) {
+    OriginPool(PodHttpClient client, OriginRules rules, boolean http1Only, @Nullable OriginPool sharedPool) {
+        this.http1Only = http1Only;
         this.sharedPool = sharedPool;
         limits = sharedPool == null ? new ServerLimits() : sharedPool.limits;
         this.client = client;
@@ -55,7 +58,7 @@ final class OriginPool {
         origin = Origin.parse(rules.origin());
         authority = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
         http1CommonHead = Http1Connection.encodeCommonHead(authority);
-        multiplexed = !isExclusive() && (origin.secure() || rules.http2PriorKnowledge());
+        multiplexed = !isExclusive() && mayUseHttp2();
         evidence = new OriginEvidence(client.congestion);
         opener = new ConnectionOpener(this, client);
     }
@@ -73,6 +76,10 @@ final class OriginPool {
         } else {
             requestDispatch();
         }
+    }
+
+    boolean mayUseHttp2() {
+        return !http1Only && (origin.secure() || rules.http2PriorKnowledge());
     }
 
     boolean isMultiplexed() {
@@ -94,7 +101,7 @@ final class OriginPool {
             return true;
         }
         if (exclusivePool == null) {
-            exclusivePool = new OriginPool(client, rules, this);
+            exclusivePool = new OriginPool(client, rules, false, this);
         }
         exclusivePool.addExchange(exchange);
         return true;
@@ -196,9 +203,7 @@ final class OriginPool {
     /** Starts the protocol that {@code channel} has negotiated. */
     Connection createConnection(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        boolean http2 = tls == null
-                ? rules.http2PriorKnowledge()
-                : ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
+        boolean http2 = tls == null ? mayUseHttp2() : ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
         multiplexed = http2 && !isExclusive();
         return http2 ? new Http2Connection(this, channel) : new Http1Connection(this, channel);
     }

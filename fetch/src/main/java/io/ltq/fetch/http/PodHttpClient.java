@@ -60,6 +60,7 @@ public final class PodHttpClient implements AutoCloseable {
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
+    private final Map<OriginRules, OriginPool> http1OnlyPools = new HashMap<>();
     /** Separate from the pools, which are removed with their last connection. */
     private final Map<OriginRules, UnreadRequests> unreadRequests = new LinkedHashMap<>();
 
@@ -99,10 +100,11 @@ public final class PodHttpClient implements AutoCloseable {
     }
 
     public void submitExchange(Exchange exchange) {
-        OriginPool pool = pools.get(exchange.getRules());
+        Map<OriginRules, OriginPool> poolsByRules = getPools(exchange.requiresHttp1());
+        OriginPool pool = poolsByRules.get(exchange.getRules());
         if (pool == null) {
-            pool = new OriginPool(this, exchange.getRules(), null);
-            pools.put(pool.rules, pool);
+            pool = new OriginPool(this, exchange.getRules(), exchange.requiresHttp1(), null);
+            poolsByRules.put(pool.rules, pool);
             backlogMonitor.addPool(pool);
         }
         pool.addExchange(exchange);
@@ -219,7 +221,7 @@ public final class PodHttpClient implements AutoCloseable {
     }
 
     void removePool(OriginPool pool) {
-        pools.remove(pool.rules, pool);
+        getPools(pool.http1Only).remove(pool.rules, pool);
         waitingPools.remove(pool);
         backlogMonitor.removePool(pool);
     }
@@ -262,6 +264,10 @@ public final class PodHttpClient implements AutoCloseable {
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
             backlogMonitor.reviewPools(clock.getNanos());
         }
+    }
+
+    private Map<OriginRules, OriginPool> getPools(boolean http1Only) {
+        return http1Only ? http1OnlyPools : pools;
     }
 
     private int getUnusedCount() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The status and those header fields of a response that the fetcher reads. Not modified once it is reported. */
 public final class ResponseHead {
+    /** Separates the values of several Location fields, since a comma can be part of one. */
+    public static final String LOCATION_SEPARATOR = "\n";
+
     public enum Field {
         AGE,
         CACHE_CONTROL,
@@ -88,10 +91,14 @@ public final class ResponseHead {
         }
     }
 
-    /** Repeated fields, except Content-Type, are joined. */
+    /** Different values of a repeated field, except Content-Type, are joined. */
     void addField(Field field, String value) {
         String earlier = getField(field);
-        setField(field, earlier == null || field == Field.CONTENT_TYPE ? value : earlier + "," + value);
+        if (earlier == null || field == Field.CONTENT_TYPE) {
+            setField(field, value);
+        } else if (!earlier.equals(value)) {
+            setField(field, earlier + (field == Field.LOCATION ? LOCATION_SEPARATOR : ",") + value);
+        }
     }
 
     void setField(Field field, @Nullable String value) {

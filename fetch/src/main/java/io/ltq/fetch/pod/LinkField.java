@@ -9,11 +9,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads the targets of a Link field (RFC 8288), as references that are not yet resolved. */
+/** Reads the targets of a Link field (RFC 8288), as references that are not yet resolved. A link with an {@code anchor} may describe another resource, and is ignored. */
 public final class LinkField {
     private static final Pattern LINK = Pattern.compile("<([^<>]*+)>([^<]*+)");
     private static final Pattern RELATION = compileParameter("rel");
     private static final Pattern MEDIA_TYPE = compileParameter("type");
+    private static final Pattern ANCHOR = compileParameter("anchor");
 
     private LinkField() {}
 
@@ -30,7 +31,10 @@ public final class LinkField {
     }
 
     private static Stream<MatchResult> streamLinks(String field, String relation) {
-        return LINK.matcher(field).results().filter(link -> hasValue(link, RELATION, relation));
+        return LINK.matcher(field)
+                .results()
+                .filter(link -> hasValue(link, RELATION, relation)
+                        && !ANCHOR.matcher(link.group(2)).find());
     }
 
     private static boolean hasValue(MatchResult link, Pattern parameter, String value) {

@@ -3,7 +3,6 @@ package io.ltq.fetch.pod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
-import java.net.IDN;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,7 +22,8 @@ final class UrlNormalizer {
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
     private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_LABEL_LENGTH = 63;
-    private static final Pattern HOST_NAME = Pattern.compile("[a-z0-9_*.-]{1," + MAX_HOST_LENGTH + "}");
+    private static final String LABEL_PATTERN = "[a-z0-9_*-]{1," + MAX_LABEL_LENGTH + "}+";
+    private static final Pattern HOST_NAME = Pattern.compile(LABEL_PATTERN + "(?:\\." + LABEL_PATTERN + ")*+");
     private static final HexFormat HEX = HexFormat.of().withUpperCase();
     private static final int MAX_PORT = 65_535;
 
@@ -116,10 +116,10 @@ final class UrlNormalizer {
     }
 
     private static @Nullable String normalizeHost(String spelling) {
-        String host;
-        try {
-            host = IDN.toASCII(spelling, IDN.ALLOW_UNASSIGNED).toLowerCase(Locale.ROOT);
-        } catch (IllegalArgumentException e) {
+        String host = spelling.chars().allMatch(character -> character < 0x80)
+                ? spelling.toLowerCase(Locale.ROOT)
+                : InternationalHosts.toAscii(spelling);
+        if (host == null) {
             return null;
         }
         if (host.endsWith(".")) {
@@ -130,7 +130,7 @@ final class UrlNormalizer {
             String literal = NetUtil.toAddressString(address);
             return literal.contains(":") ? "[" + literal + "]" : literal;
         }
-        return HOST_NAME.matcher(host).matches() ? host : null;
+        return host.length() <= MAX_HOST_LENGTH && HOST_NAME.matcher(host).matches() ? host : null;
     }
 
     /** Decodes escaped unreserved characters, and escapes in upper case what a URL cannot contain. */

@@ -42,7 +42,7 @@ final class LoadShedder {
     /** Skips the waiters that would time out like the pod's last requests. */
     void skipIfUnavailable(Pod pod) {
         PodSilence silence = pod.silence;
-        if (silence != null && silence.getSilenceNanos(clock) > 0) {
+        if (silence != null && silence.getSilenceNanos(clock) > 0 && !silence.awaitsLaterRequest(pod)) {
             for (PodRequest request : pod.listQueuedRequests()) {
                 request.removeWaiters(
                         silence::appliesTo, waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));

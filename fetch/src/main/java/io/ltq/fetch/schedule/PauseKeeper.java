@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.ltq.api.Reason;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.credential.CredentialScope;
 
 /**
@@ -18,23 +20,69 @@ final class PauseKeeper {
     private final RunningClock clock;
     private final TimingWheel wheel;
     private final WaiterOutcomes outcomes;
+    private final SharedPauses sharedPauses;
 
-    PauseKeeper(RunningClock clock, TimingWheel wheel, WaiterOutcomes outcomes) {
+    PauseKeeper(RunningClock clock, TimingWheel wheel, WaiterOutcomes outcomes, SharedPauses sharedPauses) {
+        this.sharedPauses = sharedPauses;
         this.clock = clock;
         this.wheel = wheel;
         this.outcomes = outcomes;
     }
 
-    /** Starts the pause that the response to {@code request} asks for. */
-    void startPause(PodRequest request, Reason reason, long durationNanos) {
-        Pod pod = request.pod;
+    /** Starts the pause that the response of {@code pod} to {@code request} asks for. */
+    void startPause(Pod pod, PodRequest request, Reason reason, long durationNanos) {
+        boolean pausesCredential = reason == Reason.POD_RATE_LIMIT && !request.scope.isAnonymous();
+        applyPause(
+                pod, pausesCredential ? request.scope : CredentialScope.ANONYMOUS, request.user, reason, durationNanos);
+        if (pausesCredential) {
+            sharePause(pod, request.scope, request.user);
+        }
+        sharePause(pod, CredentialScope.ANONYMOUS, request.user);
+    }
+
+    /** Applies the pauses that concern {@code waiter} and that {@code pod} has asked of a former owner. */
+    void adoptSharedPauses(Pod pod, Waiter waiter) {
+        if (!sharedPauses.isEmpty() && !isPaused(pod, waiter.scope)) {
+            adoptSharedPause(pod, CredentialScope.ANONYMOUS, waiter.requester.context.user());
+            if (!waiter.scope.isAnonymous()) {
+                adoptSharedPause(pod, waiter.scope, waiter.requester.context.user());
+            }
+        }
+    }
+
+    private void adoptSharedPause(Pod pod, CredentialScope scope, String user) {
+        SharedPauses.Pause pause = sharedPauses.findPause(createTarget(pod, scope, user));
+        if (pause != null) {
+            applyPause(pod, scope, user, pause.reason(), pause.remainingNanos());
+        }
+    }
+
+    /** A short pause has ended before its pod can change its owner. */
+    private void sharePause(Pod pod, CredentialScope scope, String user) {
+        PodPauses pauses = requireNonNull(pod.pauses);
+        long remainingNanos = pauses.getEndNanos(scope) - clock.getNanos();
+        if (remainingNanos > SendAuthority.WINDOW_NANOS) {
+            boolean isStorageRoot = !pod.location.matchedPattern() && pod.undiscovered == null;
+            sharedPauses.addOwnPause(new SharedPauses.Pause(
+                    createTarget(pod, scope, user), pauses.getReason(scope), isStorageRoot, remainingNanos));
+        }
+    }
+
+    private static SharedPauses.Target createTarget(Pod pod, CredentialScope scope, String user) {
+        return scope.isAnonymous()
+                ? SharedPauses.Target.ofPod(pod.key)
+                : new SharedPauses.Target(pod.key, user, scope.hashCode());
+    }
+
+    /** The anonymous {@code scope} stands for the whole pod. */
+    private void applyPause(Pod pod, CredentialScope scope, String user, Reason reason, long durationNanos) {
         PodPauses pauses = requireNonNullElseGet(pod.pauses, PodPauses::new);
         pod.pauses = pauses;
         long endNanos = clock.getNanos() + durationNanos;
-        if (reason == Reason.POD_RATE_LIMIT && !request.scope.isAnonymous()) {
-            pauses.pauseCredential(request.scope, request.user, endNanos);
-        } else {
+        if (scope.isAnonymous()) {
             pauses.pausePod(endNanos, reason);
+        } else {
+            pauses.pauseCredential(scope, user, endNanos);
         }
         for (PodRequest queued : pod.listQueuedRequests()) {
             if (isPaused(pod, queued.scope)) {

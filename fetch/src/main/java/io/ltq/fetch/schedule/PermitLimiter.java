@@ -49,6 +49,10 @@ final class PermitLimiter {
         reservedCount++;
     }
 
+    boolean hasReservations() {
+        return reservedCount > 0;
+    }
+
     void cancelReservation() {
         reservedCount--;
     }

@@ -94,6 +94,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public boolean requiresHttp1() {
+        return request.requiresHttp1;
+    }
+
+    @Override
     public boolean isNeeded() {
         return request.isNeeded();
     }

@@ -41,6 +41,7 @@ final class PodRequest {
     final String user;
     final boolean requiresNewConnection;
     final boolean requiresOwnConnection;
+    final boolean requiresHttp1;
     final boolean keepsFresh;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
@@ -99,6 +100,7 @@ final class PodRequest {
         user = waiter.requester.context.user();
         requiresNewConnection = waiter.requiresNewConnection;
         requiresOwnConnection = waiter.interruptionCount >= Exchange.MAX_INTERRUPTION_COUNT;
+        requiresHttp1 = waiter.requiresHttp1;
         credential = token == null ? null : requireNonNull(waiter.credential);
         scope = credential == null ? CredentialScope.ANONYMOUS : credential.scope();
     }
@@ -122,6 +124,7 @@ final class PodRequest {
         user = hedged.user;
         requiresNewConnection = false;
         requiresOwnConnection = false;
+        requiresHttp1 = hedged.requiresHttp1;
         credential = hedged.credential;
         scope = hedged.scope;
     }

@@ -8,6 +8,7 @@ import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.credential.AccessToken;
@@ -51,6 +52,7 @@ public final class PodScheduler {
             SchedulerHost host,
             SendAuthority authority,
             CacheBudget cacheBudget,
+            SharedPauses sharedPauses,
             RunningClock clock,
             FetchCounters counters,
             Duration hedgeDelay) {
@@ -64,8 +66,8 @@ public final class PodScheduler {
         refresher = new CacheRefresher(host, clock, counters, demand);
         coalescer =
                 new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache, cacheBudget.getCacheCount());
-        discovery = new StorageDiscovery(host, clock, pods, outcomes);
-        pauses = new PauseKeeper(clock, wheel, outcomes);
+        discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses);
+        pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
         RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers);
         PodExchange.Handlers handlers = new PodExchange.Handlers(
@@ -179,6 +181,7 @@ public final class PodScheduler {
         if (coalescer.tryServeStored(waiter)) {
             return;
         }
+        pauses.adoptSharedPauses(pod, waiter);
         if (pauses.isPaused(pod, waiter.scope)) {
             pauses.holdWaiter(pod, waiter);
         } else if (coalescer.prefersAnonymous(pod, waiter)) {

@@ -4,6 +4,11 @@ import io.ltq.fetch.RunningClock;
 
 /** The evidence that a pod has stopped answering, since its last response. Confined to the pod's event loop. */
 final class PodSilence {
+    static final long WHOLE_SERVER = Long.MAX_VALUE;
+
+    /** When a request last timed out, on the running clock; {@link #WHOLE_SERVER} if the server does not connect or read. */
+    long timedOutAtNanos = WHOLE_SERVER;
+
     /** The number of requests that were sent after the last response and timed out or were refused. */
     int failureCount;
 
@@ -41,6 +46,13 @@ final class PodSilence {
     boolean appliesTo(Waiter waiter) {
         return waiter.getTimeoutNanos() <= silenceNanos
                 && (!waiter.isUrgent() || failingAtNanos - waiter.requester.context.acceptedAtNanos() >= 0);
+    }
+
+    /** Returns whether {@code pod} has a later request, whose response would show that only some documents time out. */
+    boolean awaitsLaterRequest(Pod pod) {
+        return timedOutAtNanos != WHOLE_SERVER
+                && (pod.limiter.hasReservations()
+                        || pod.listExchanges().stream().anyMatch(exchange -> exchange.startNanos >= timedOutAtNanos));
     }
 
     /** Returns for how much longer the evidence is valid. */

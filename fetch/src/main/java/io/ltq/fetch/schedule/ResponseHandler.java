@@ -42,9 +42,8 @@ final class ResponseHandler {
     /** Returns whether the body is needed. If not, the request has ended. */
     boolean acceptHead(PodExchange exchange, ResponseHead head) {
         PodRequest request = exchange.request;
-        boolean retried = retries.tryRetryResponse(request, exchange.getHeaderFields(), head);
         discovery.inspectResponse(request, head);
-        if (retried) {
+        if (retries.tryRetryResponse(request, discovery.getCurrentPod(request), exchange.getHeaderFields(), head)) {
             return false;
         }
         if (interpreter.hasRdfBody(request.url, head)) {

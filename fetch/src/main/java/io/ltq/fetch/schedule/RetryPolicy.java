@@ -2,8 +2,8 @@ package io.ltq.fetch.schedule;
 
 import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
@@ -11,12 +11,12 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
-import io.netty.handler.codec.DateFormatter;
-import java.util.Date;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -26,12 +26,13 @@ final class RetryPolicy {
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int UNAUTHORIZED = 401;
     private static final int SERVICE_UNAVAILABLE = 503;
-    private static final long MAX_RATE_LIMIT_PAUSE_MS = 600_000;
-    /** A failing pod may be skipped for 5 s at most. */
-    private static final long MAX_UNAVAILABLE_PAUSE_MS = 5000;
 
     private static final Set<Failure.Kind> NETWORK_FAILURES = EnumSet.of(
             Failure.Kind.UNREACHABLE, Failure.Kind.PATH_FAILED, Failure.Kind.INTERRUPTED, Failure.Kind.REFUSED);
+
+    /** How a request over HTTP/1.1 fails at a server that has only HTTP/2. */
+    private static final Set<Failure.Kind> PROTOCOL_MISMATCHES =
+            EnumSet.of(Failure.Kind.UNREACHABLE, Failure.Kind.PROTOCOL_ERROR);
 
     private final RunningClock clock;
     private final FetchCounters counters;
@@ -52,8 +53,8 @@ final class RetryPolicy {
         this.stragglers = stragglers;
     }
 
-    /** If {@code head} asks for the request to be repeated, ends it, retries its waiters and returns true. */
-    boolean tryRetryResponse(PodRequest request, List<HeaderField> sentFields, ResponseHead head) {
+    /** If the {@code head} from {@code pod} asks for the request to be repeated, ends it, retries its waiters and returns true. */
+    boolean tryRetryResponse(PodRequest request, Pod pod, List<HeaderField> sentFields, ResponseHead head) {
         int status = head.getStatus();
         boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
         if (status == UNAUTHORIZED && (isChallenge || request.hasOutdatedCredential() || tryReplaceToken(request))) {
@@ -62,14 +63,14 @@ final class RetryPolicy {
         }
         if (status == TOO_MANY_REQUESTS
                 || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null)) {
-            long requestedMs = getRetryAfterMillis(head);
-            long maxMs = status == TOO_MANY_REQUESTS ? MAX_RATE_LIMIT_PAUSE_MS : MAX_UNAVAILABLE_PAUSE_MS;
+            long requestedNanos = getRetryAfterNanos(head);
             pauses.startPause(
+                    pod,
                     request,
                     status == TOO_MANY_REQUESTS ? Reason.POD_RATE_LIMIT : Reason.POD_UNAVAILABLE,
-                    MILLISECONDS.toNanos(Math.min(requestedMs, maxMs)));
+                    Math.min(requestedNanos, SharedPauses.MAX_PAUSE_NANOS));
             counters.addCount(FetchCounter.PAUSES, 1);
-            if (requestedMs <= maxMs) {
+            if (requestedNanos <= SharedPauses.MAX_PAUSE_NANOS) {
                 retryWaiters(request, Reason.HTTP_ERROR, status);
                 return true;
             }
@@ -78,14 +79,21 @@ final class RetryPolicy {
     }
 
     void handleFailure(PodRequest request, Failure failure, boolean isAuthorized) {
+        boolean wasSent = request.state == PodRequest.State.SENT;
         // A process without authority may itself be cut off from the network.
         if (NETWORK_FAILURES.contains(failure.kind()) && !isAuthorized) {
             request.endRequest(outcomes::resubmitWaiter);
             return;
         }
-        FetchResult result = new FetchResult.Missed(getReason(failure.kind()), failure.httpStatus(), failure.detail());
+        FetchResult.Missed result =
+                new FetchResult.Missed(getReason(failure.kind()), failure.httpStatus(), failure.detail());
+        if (request.requiresHttp1 && PROTOCOL_MISMATCHES.contains(failure.kind())) {
+            retryWithProtocol(request, false, result);
+            return;
+        }
         switch (failure.kind()) {
             case WITHDRAWN -> request.endRequest(outcomes::resubmitWaiter);
+            case HTTP_1_REQUIRED -> retryWithProtocol(request, true, result);
             case REFUSED, STALE_CONNECTION, INTERRUPTED ->
                 request.endRequest(waiter -> retryBystander(waiter, failure.kind(), result));
             case PATH_FAILED ->
@@ -98,7 +106,10 @@ final class RetryPolicy {
                     }
                 });
             case UNREACHABLE -> {
-                stragglers.recordUnreachable(request.pod);
+                // A server may reset the requests for some documents and serve all others.
+                if (!wasSent) {
+                    stragglers.recordUnreachable(request.pod);
+                }
                 failWaiters(request, result);
             }
             case BLOCKED_ADDRESS, PROTOCOL_ERROR, TOO_LARGE -> failWaiters(request, result);
@@ -112,6 +123,19 @@ final class RetryPolicy {
             case TOO_LARGE -> Reason.TOO_LARGE;
             default -> Reason.UNREACHABLE;
         };
+    }
+
+    private void retryWithProtocol(PodRequest request, boolean requiresHttp1, FetchResult.Missed failure) {
+        FetchResult finalResult = requiresHttp1
+                ? failure
+                : new FetchResult.Missed(
+                        Reason.UNREACHABLE,
+                        failure.httpStatus(),
+                        "The server requires HTTP/1.1, which failed: " + failure.detail());
+        request.endRequest(waiter -> {
+            waiter.requiresHttp1 = requiresHttp1;
+            outcomes.retryWaiter(waiter, finalResult);
+        });
     }
 
     /** A failure that the request is not known to have caused uses up no retry before the query's deadline. */
@@ -131,17 +155,16 @@ final class RetryPolicy {
                 && request.credential.tokenSource().replaceToken(requireNonNull(request.token));
     }
 
-    /** Retry-After is a number of seconds or an HTTP date (RFC 9110, section 10.2.3). */
-    private long getRetryAfterMillis(ResponseHead head) {
-        String value = head.getField(ResponseHead.Field.RETRY_AFTER);
-        int seconds = ResponseHead.parseNumber(value);
+    /** Retry-After is a number of seconds or an HTTP date (RFC 9110, section 10.2.3), which is on the server's clock. */
+    private long getRetryAfterNanos(ResponseHead head) {
+        int seconds = head.getNumber(ResponseHead.Field.RETRY_AFTER);
         if (seconds >= 0) {
-            return SECONDS.toMillis(seconds);
+            return SECONDS.toNanos(seconds);
         }
-        Date date = value == null ? null : DateFormatter.parseHttpDate(value);
-        return date == null
-                ? NANOSECONDS.toMillis(BACKOFF_NANOS)
-                : Math.max(0, date.toInstant().toEpochMilli() - clock.getEpochMillis());
+        Instant end = head.getTime(ResponseHead.Field.RETRY_AFTER);
+        Instant now =
+                requireNonNullElse(head.getTime(ResponseHead.Field.DATE), Instant.ofEpochMilli(clock.getEpochMillis()));
+        return end == null ? BACKOFF_NANOS : MILLISECONDS.toNanos(Math.max(0, end.toEpochMilli() - now.toEpochMilli()));
     }
 
     private void retryWaiters(PodRequest request, Reason finalReason, int status) {

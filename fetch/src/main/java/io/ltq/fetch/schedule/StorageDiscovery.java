@@ -6,6 +6,7 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -38,14 +39,17 @@ final class StorageDiscovery {
     private final RunningClock clock;
     private final PodTable pods;
     private final WaiterOutcomes outcomes;
+    private final SharedPauses sharedPauses;
     /** Pod keys, least recently used first. */
     private final ObjectLinkedOpenHashSet<String> roots = new ObjectLinkedOpenHashSet<>();
 
-    StorageDiscovery(SchedulerHost host, RunningClock clock, PodTable pods, WaiterOutcomes outcomes) {
+    StorageDiscovery(
+            SchedulerHost host, RunningClock clock, PodTable pods, WaiterOutcomes outcomes, SharedPauses sharedPauses) {
         this.host = host;
         this.clock = clock;
         this.pods = pods;
         this.outcomes = outcomes;
+        this.sharedPauses = sharedPauses;
     }
 
     /** Returns the pod of a URL that matches no pod pattern. */
@@ -63,6 +67,11 @@ final class StorageDiscovery {
         return isUndiscovered(request) && findRoot(request.url) != null;
     }
 
+    /** Returns the pod of {@code request}, whose root may have been discovered since it was sent. */
+    Pod getCurrentPod(PodRequest request) {
+        return belongsToOtherPod(request) ? getOrCreatePod(request.url, request.location) : request.pod;
+    }
+
     void inspectResponse(PodRequest request, ResponseHead head) {
         if (!isUndiscovered(request) || findRoot(request.url) != null) {
             return;
@@ -75,7 +84,7 @@ final class StorageDiscovery {
         String description = StorageLinks.findDescription(links)
                 .map(reference -> ResponseInterpreter.resolveReference(request.url, reference))
                 .orElse(null);
-        if (StorageLinks.declaresStorage(links)) {
+        if (request.url.text().endsWith("/") && StorageLinks.declaresStorage(links)) {
             addRoot(request, request.url.text());
         } else if (description == null) {
             probeAncestors(request);
@@ -94,15 +103,23 @@ final class StorageDiscovery {
         return request.pod.undiscovered != null && !request.location.matchedPattern();
     }
 
-    /** A pod in use counts as a root even if it was evicted from {@link #roots}, so that it never has two limiters. */
+    /**
+     * A pod in use counts as a root even if it was evicted from {@link #roots}, so that it never has two limiters; one of a former
+     * pod pattern does not. A root that its former owner has paused counts too.
+     */
     private @Nullable String findRoot(DocumentUrl url) {
         for (String prefix : listPrefixKeys(url)) {
-            if (roots.contains(prefix) || pods.findPod(prefix) != null) {
+            if (roots.contains(prefix) || isDiscoveredPodInUse(prefix) || sharedPauses.hasStorageRoot(prefix)) {
                 roots.addAndMoveToLast(prefix);
                 return prefix;
             }
         }
         return null;
+    }
+
+    private boolean isDiscoveredPodInUse(String key) {
+        Pod pod = pods.findPod(key);
+        return pod != null && !pod.location.matchedPattern();
     }
 
     /** Accepts {@code rootIri} only if it is an ancestor of the URL whose response named it, below the origin's root. */

@@ -114,7 +114,7 @@ final class StragglerMonitor {
         exchange.request.pod.silence = null;
     }
 
-    /** Counts a request that {@code pod} refused. Such requests keep their permits too, so a queue would build up. */
+    /** Counts a request for which no connection to {@code pod} could be established. */
     void recordUnreachable(Pod pod) {
         recordFailure(pod, clock.getMonotonicNanos(), Long.MAX_VALUE, clock.getMonotonicNanos());
     }
@@ -131,6 +131,7 @@ final class StragglerMonitor {
                 clock.getMonotonicNanos(),
                 Math.max(silence.getRemainingNanos(clock), RunningClock.MAX_GAP_NANOS),
                 clock);
+        silence.timedOutAtNanos = PodSilence.WHOLE_SERVER;
         if (pod.queue != null) {
             wheel.schedulePod(pod, clock.getNanos());
         }
@@ -195,6 +196,7 @@ final class StragglerMonitor {
         PodSilence silence = markFailing(pod, failingAtNanos);
         if (++silence.failureCount >= UNAVAILABLE_FAILURE_COUNT) {
             silence.recordSilence(silenceNanos, monotonicNanos, UNAVAILABLE_NANOS, clock);
+            silence.timedOutAtNanos = silenceNanos == Long.MAX_VALUE ? PodSilence.WHOLE_SERVER : clock.getNanos();
         }
     }
 

@@ -70,6 +70,7 @@ public final class Waiter {
     boolean acceptsAnonymousCopy;
 
     boolean requiresNewConnection;
+    boolean requiresHttp1;
     private boolean counted;
 
     public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, FetchPriority priority) {

@@ -78,6 +78,8 @@ class PodLocatorTest {
         "https://pods.test/,https://pods.test",
         "https://alice.sub.test/posts/1,https://alice.sub.test",
         "https://BÜCHER.test/~alice/1,https://xn--bcher-kva.test/~alice",
+        "https://weiß.test/1,https://xn--wei-7ka.test",
+        "https://λόγος.my_pods-.test/1,https://xn--oxapnm1c.my_pods-.test",
         "https://other.test/alice/1,https://other.test"
     })
     void mapsEverySpellingToItsPod(String iri, String expectedKey) {

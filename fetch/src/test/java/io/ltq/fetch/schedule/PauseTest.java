@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PauseTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
@@ -54,6 +56,42 @@ class PauseTest {
 
         assertThat(pods.scheduler.getPodKeys().contains(SimulatedPods.ORIGIN + "/pod"))
                 .isFalse();
+    }
+
+    @Test
+    void obeysLongRetryAfterOf503() {
+        pods.responder = arrival -> Reply.of(arrival.timeMs() == 0 ? 503 : 200, 10, "retry-after", "30");
+        pods.fetchDocument("alice", "/pod/doc");
+        pods.runFor(10_000);
+
+        assertThat(pods.fetchDocument("bob", "/pod/doc").getReason()).isEqualTo(Reason.POD_UNAVAILABLE);
+        assertThat(pods.fetchDocument("bob", "/other/doc").isRead()).isTrue();
+        pods.runFor(20_000);
+        assertThat(pods.fetchDocument("bob", "/pod/doc").isRead()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"429,true", "503,true", "429,false", "503,false"})
+    void nextOwnerKeepsPause(int status, boolean hasPodPattern) {
+        SimulatedPods nextOwner = new SimulatedPods(2, Duration.ZERO);
+        if (!hasPodPattern) {
+            pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+            nextOwner.locator = pods.locator;
+        }
+        String link = StorageDiscoveryTest.createDescriptionLink("/pod/.well-known/solid");
+        pods.responder = arrival -> Reply.of(status, 10, "retry-after", "30", "link", link);
+        pods.fetchDocument("alice", "/pod/doc");
+
+        pods.sharedPauses.exportPauses(-1, nextOwner.sharedPauses::addPeerPause);
+
+        assertThat(nextOwner.fetchDocument("alice", "/pod/doc").isRead()).isFalse();
+        assertThat(nextOwner.arrivals).isEmpty();
+        assertThat(nextOwner.fetchDocument("bob", "/pod/doc").isRead()).isEqualTo(status == 429);
+        assertThat(nextOwner.fetchDocument("alice", "/other/doc").isRead()).isTrue();
+        nextOwner.runFor(30_000);
+        assertThat(nextOwner.fetchDocument("alice", "/pod/doc").isRead()).isTrue();
+        nextOwner.sharedPauses.removeEndedPauses();
+        assertThat(nextOwner.sharedPauses.isEmpty()).isTrue();
     }
 
     private void limitUsers(int seconds, String... users) {

@@ -97,15 +97,36 @@ class PodLimitTest {
 
     @Test
     void skipsQueueOfRefusingPodOnlyBriefly() {
-        pods.responder = arrival -> Reply.of(arrival.timeMs() < 100 ? SimulatedPods.REFUSED : 200, 10);
+        pods.refusesConnectionsUntilMs = 100;
         List<Demand> demands = pods.requestDocuments("alice", "/pod/", 50);
         pods.runFor(2000);
         List<Demand> laterDemands = pods.requestDocuments("bob", "/pod/", 20);
         pods.runFor(2000);
 
-        assertThat(demands.subList(0, 10)).allMatch(demand -> demand.getReason() == Reason.UNREACHABLE);
-        assertThat(demands.subList(10, 50)).allMatch(demand -> demand.getReason() == Reason.POD_UNAVAILABLE);
+        assertThat(demands.subList(0, 20)).allMatch(demand -> demand.getReason() == Reason.UNREACHABLE);
+        assertThat(demands.subList(20, 50)).allMatch(demand -> demand.getReason() == Reason.POD_UNAVAILABLE);
         assertThat(laterDemands).allMatch(Demand::isRead);
+    }
+
+    @Test
+    void readsWorkingPodThatResetsRequestsForSomeDocuments() {
+        pods.responder = arrival -> Reply.of(arrival.path().contains("forbidden") ? SimulatedPods.RESET : 200, 10);
+        pods.requestDocuments("alice", "/pod/forbidden", 10);
+        List<Demand> demands = pods.requestDocuments("bob", "/pod/", 30);
+        pods.runFor(8000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+
+    @Test
+    void readsWorkingPodAtWhichAFewDocumentsHaveTimedOut() {
+        pods.responder = arrival -> Reply.of(200, arrival.path().contains("hanging") ? SimulatedPods.NEVER : 10);
+        pods.requestDocuments("alice", "/pod/hanging", 3);
+        pods.runFor(3100);
+        List<Demand> demands = pods.requestDocuments("bob", "/pod/", 30);
+        pods.runFor(8000);
+
+        assertThat(demands).allMatch(Demand::isRead);
     }
 
     @Test

@@ -190,6 +190,12 @@ class SharingTest {
         "'max-age=60,s-maxage=1',0,60,4000,2",
         "'no-cache,max-age=60',0,60,1,2",
         "'',0,60,1,2",
+        "'private,s-maxage=60',0,60,1,2",
+        "'private,max-age=60,s-maxage=0',0,60,1,1",
+        "'x=\"a\\\",max-age=60,b\"',0,60,1,2",
+        "'x=\"a,no-store,b\",max-age=60',0,60,1,1",
+        "max-age=3600,0,3600,299000,1",
+        "max-age=3600,0,3600,301000,2",
         "max-age=x,0,60,1,2"
     })
     void reusesOnlyFreshResponses(
@@ -198,6 +204,21 @@ class SharingTest {
         pods.maxAgeSeconds = maxAgeSeconds;
         pods.fetchDocument("anonymous1", "/pod/doc");
         pods.runFor(pauseMs);
+        pods.fetchDocument("anonymous2", "/pod/doc");
+
+        assertThat(pods.arrivals).hasSize(expectedRequestCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'Wed, 31 Dec 1969 23:59:00 GMT',2",
+        "'Wed, 31 Dec 1969 23:59:30 GMT',1",
+        "'Thu, 01 Jan 1970 01:00:00 GMT',1",
+        "never,1"
+    })
+    void derivesAgeFromDate(String date, int expectedRequestCount) {
+        pods.responder = arrival -> Reply.of(200, 100, "cache-control", "max-age=60", "date", date);
+        pods.fetchDocument("anonymous1", "/pod/doc");
         pods.fetchDocument("anonymous2", "/pod/doc");
 
         assertThat(pods.arrivals).hasSize(expectedRequestCount);

@@ -17,6 +17,7 @@ import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.Body;
@@ -41,7 +42,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     static final int NEVER = 1_000_000;
 
     /** The status of a reply that resets the stream. */
-    static final int REFUSED = 0;
+    static final int RESET = 0;
 
     /** {@code fields} alternates names and values. A null body echoes the Authorization field. */
     record Reply(int status, int delayMs, String body, String... fields) {
@@ -89,6 +90,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     final List<String> relocatedPaths = new ArrayList<>();
 
     final FetchCounters counters = new FetchCounters();
+    final SharedPauses sharedPauses = new SharedPauses(this);
     final PodScheduler scheduler;
     Function<Arrival, Reply> responder = arrival -> Reply.of(200, 100);
     PodLocator locator = createLocator(List.of(ORIGIN + "/*/"), List.of(ORIGIN));
@@ -96,6 +98,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int maxInTransitCount;
     int requestRate = SendAuthority.POD_PERMIT_COUNT;
     boolean ownedElsewhere;
+    long refusesConnectionsUntilMs;
 
     /** If present, it receives the exchanges instead of the network. */
     List<Exchange> interceptedExchanges;
@@ -133,7 +136,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                 return ownedElsewhere;
             }
         };
-        scheduler = new PodScheduler(this, authority, new CacheBudget(50_000_000, 1), clock, counters, hedgeDelay);
+        scheduler = new PodScheduler(
+                this, authority, new CacheBudget(50_000_000, 1), sharedPauses, clock, counters, hedgeDelay);
     }
 
     static PodLocator createLocator(List<String> podPatterns, List<String> bearerOrigins) {
@@ -252,6 +256,10 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             interceptedExchanges.add(exchange);
             return;
         }
+        if (nowMs < refusesConnectionsUntilMs) {
+            runAfter(10, () -> exchange.onFailure(new Failure(Failure.Kind.UNREACHABLE, "Connection refused")));
+            return;
+        }
         runAfter(random.nextInt(maxNetworkDelayMs / 4 + 1), () -> {
             SimulatedTransfer transfer = new SimulatedTransfer(exchange);
             if (exchange.beginWrite(transfer) == Exchange.WriteDecision.WRITE) {
@@ -291,7 +299,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                 return;
             }
             ended = true;
-            if (reply.status() == REFUSED) {
+            if (reply.status() == RESET) {
                 cancelExchange();
                 exchange.onFailure(new Failure(Failure.Kind.UNREACHABLE, "Connection reset"));
                 return;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageDiscoveryTest {
@@ -64,6 +65,47 @@ class StorageDiscoveryTest {
         readThreePods();
 
         assertThat(pods.getPeakArrivalCount("/")).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/pod/%d/,; anchor=\"/pod/\"", "/pod/%d,''"})
+    void takesNoMemberForStorageRoot(String pathFormat, String parameters) {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> Reply.of(200, 50, "link", STORAGE_TYPE + "; rel=type" + parameters);
+        for (int round = 0; round < 2; round++) {
+            pods.requestDocuments(
+                    "alice",
+                    IntStream.range(0, 30).mapToObj(pathFormat::formatted).toList());
+            pods.runFor(5000);
+        }
+
+        assertThat(pods.getPeakArrivalCount("/")).isEqualTo(10);
+    }
+
+    @Test
+    void takesNoPodOfRemovedPatternForStorageRoot() {
+        pods.requestDocuments("alice", List.of("/a/doc", "/b/doc"));
+        pods.runFor(200);
+        pods.arrivals.clear();
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+
+        pods.requestDocuments("alice", "/a/", 20);
+        pods.requestDocuments("alice", "/b/", 20);
+        pods.runFor(5000);
+
+        assertThat(pods.getPeakArrivalCount("/")).isEqualTo(10);
+    }
+
+    @Test
+    void pausesOnlyTheStorageThatNamesItselfInItsRefusal() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> arrival.path().startsWith("/a/")
+                ? Reply.of(429, 10, "retry-after", "300", "link", createDescriptionLink("/a/.well-known/solid"))
+                : Reply.of(200, 10);
+
+        assertThat(pods.fetchDocument("anonymous", "/a/doc").isRead()).isFalse();
+        assertThat(pods.fetchDocument("anonymous", "/b/doc").isRead()).isTrue();
+        assertThat(pods.arrivals).hasSize(2);
     }
 
     private void assertPodsHaveSeparateLimits() {

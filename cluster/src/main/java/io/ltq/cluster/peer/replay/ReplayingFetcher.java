@@ -16,6 +16,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
+import io.ltq.fetch.SharedPauses;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 
@@ -75,6 +76,11 @@ public final class ReplayingFetcher implements LocalFetcher {
     @Override
     public long getBacklogCount() {
         return delegate.getBacklogCount();
+    }
+
+    @Override
+    public SharedPauses getSharedPauses() {
+        return delegate.getSharedPauses();
     }
 
     private final class ReplayingSession extends ForwardingFetchSession {

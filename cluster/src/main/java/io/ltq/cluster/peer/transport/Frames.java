@@ -13,7 +13,7 @@ import java.util.function.ObjIntConsumer;
  * #PROTOCOL_VERSION}s do not connect.
  */
 public final class Frames {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
 
     /** The size of a frame's length and type. */
     public static final int HEADER_BYTES = Integer.BYTES + 1;
@@ -77,6 +77,9 @@ public final class Frames {
 
     /** To the owner: session id, the credential that replaces the session's. */
     public static final byte CREDENTIAL = 40;
+
+    /** Both directions: a pause that a pod has asked for. */
+    public static final byte POD_PAUSE = 50;
 
     private Frames() {}
 
