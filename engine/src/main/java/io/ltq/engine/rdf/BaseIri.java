@@ -54,22 +54,12 @@ public final class BaseIri {
         return findSchemeEnd(source, start, end) > start;
     }
 
-    /**
-     * Returns whether the bytes that end {@code buffer}, from {@code start} on, have a scheme and only the characters
-     * that Turtle allows in an IRI. If so, their dot segments are removed.
-     */
+    /** Returns whether the range has a scheme and only the characters that Turtle allows in an IRI. */
     @SuppressWarnings("ShortCircuitBoolean") // The loop has no branch to mispredict.
-    public static boolean normalizeIri(TermBuffer buffer, int start) {
-        byte[] iri = buffer.getArray();
-        int end = buffer.getSize();
+    public static boolean isValidIri(byte[] iri, int start, int end) {
         boolean isValid = isAbsolute(iri, start, end);
-        boolean mayHaveDotSegment = false;
         for (int index = start + 1; index < end; index++) {
             isValid &= iri[index] < 0 | TurtleCharacters.isAsciiIriByte(iri[index]);
-            mayHaveDotSegment |= iri[index] == '.' & iri[index - 1] == '/';
-        }
-        if (isValid && mayHaveDotSegment) {
-            removeDotSegments(buffer, start);
         }
         return isValid;
     }

@@ -15,13 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the parser for each body's content type, with one {@link TermSink}. Confined to one thread. */
 final class DocumentScanner {
-    /** Two bytes as a character, two in a string and up to three in UTF-8. */
-    private static final long TRANSCODING_BYTES_PER_BYTE = 7;
-
-    /** Jena's {@code ContentType} finds a charset only if it is the sole parameter. */
-    private static final Pattern CHARSET_PARAMETER =
-            Pattern.compile(";\\s*charset=[\"']?([^\\s;,\"']+)", Pattern.CASE_INSENSITIVE);
-
     private final TripleCollector collector;
     private final TurtleParser turtleParser;
     private @Nullable JsonLdParser jsonLdParser;
@@ -29,7 +22,7 @@ final class DocumentScanner {
     // Nearly all documents have one Content-Type, so the last one's meaning is kept.
     private String contentType = "";
     private @Nullable RdfSyntax syntax;
-    private Charset charset = UTF_8;
+    private DeclaredCharset charset = DeclaredCharset.ofContentType("");
     private List<String> contextUrls = List.of();
 
     DocumentScanner(TermSink terms) {
@@ -56,18 +49,18 @@ final class DocumentScanner {
             collector.startDocument(document.url(), document.body().length, budget, triples);
             boolean isRdf = switch (bodySyntax) {
                 case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> {
-                    byte[] body = transcodeBody(document);
-                    turtleParser.parseBody(body, 0, body.length, bodySyntax);
+                    byte[] body = charset.decodeUtf8Syntax(document.body(), collector);
+                    parseTurtleRelative(body, 0, body.length, bodySyntax);
                     yield true;
                 }
                 case JSON_LD, ACTIVITY_STREAMS, JSON ->
-                    getJsonLdParser().parseBody(transcodeBody(document), bodySyntax, contextUrls, contexts);
+                    getJsonLdParser().parseBody(charset.decodeUtf8Syntax(document.body(), collector), bodySyntax, contextUrls, contexts);
                 case RDF_XML, XML -> {
                     if (budget.isForEventLoop()) {
                         throw new ParseAbortedException(ParseResult.OVER_BUDGET);
                     }
-                    // XML declares its encoding itself.
-                    yield new RdfXmlParser(collector).parseBody(document.url(), document.body(), bodySyntax);
+                    boolean usesCharset = charset.appliesToXml(document.body());
+                    yield new RdfXmlParser(collector, bodySyntax).parseBody(usesCharset ? charset.transcodeBody(document.body(), collector) : document.body(), usesCharset);
                 }
             };
             return isRdf ? ParseResult.PARSED : new ParseResult.NotRdf(document.contentType());
@@ -79,18 +72,18 @@ final class DocumentScanner {
 
     /**
      * Scans the body {@code bytes[start, end)} on an event loop, and returns whether it parses. Returns false at once unless
-     * it is in UTF-8 and in a syntax of the {@link TurtleParser}.
+     * it is in UTF-8 and in Turtle or one of its relatives.
      */
     boolean tryScanRange(String url, String bodyContentType, byte[] bytes, int start, int end, IntArrayList triples) {
         try {
             RdfSyntax bodySyntax = selectSyntax(bodyContentType);
             boolean isSupported = switch (bodySyntax) {
-                case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> charset.equals(UTF_8);
+                case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> charset.isUtf8OrAbsent();
                 default -> false;
             };
             if (isSupported) {
                 collector.startDocument(url, end - start, ParseBudget.EVENT_LOOP, triples);
-                turtleParser.parseBody(bytes, start, end, bodySyntax);
+                parseTurtleRelative(bytes, start, end, bodySyntax);
             }
             return isSupported;
         } catch (ParseAbortedException e) {
@@ -107,7 +100,7 @@ final class DocumentScanner {
 
     private RdfSyntax selectSyntax(String newContentType) {
         if (!newContentType.equals(contentType)) {
-            charset = parseCharset(ContextLinks.removeUrls(newContentType));
+            charset = DeclaredCharset.ofContentType(ContextLinks.removeUrls(newContentType));
             contextUrls = ContextLinks.listUrls(newContentType);
             syntax = RdfSyntax.findByContentType(newContentType);
             contentType = newContentType;
@@ -118,28 +111,11 @@ final class DocumentScanner {
         return syntax;
     }
 
-    private byte[] transcodeBody(SourceDocument document) {
-        if (charset.equals(UTF_8)) {
-            return document.body();
-        }
-        collector.reserveMemory(TRANSCODING_BYTES_PER_BYTE * document.body().length);
-        ByteBuffer input = ByteBuffer.wrap(document.body());
-        try {
-            return charset.newDecoder().decode(input).toString().getBytes(UTF_8);
-        } catch (CharacterCodingException e) {
-            TextInput validText = new TextInput();
-            validText.resetTo(new String(document.body(), 0, input.position(), charset).getBytes(UTF_8));
-            validText.setPosition(validText.getArray().length);
-            throw validText.createError("invalid " + charset.name() + ", which Content-Type declares");
-        }
-    }
-
-    private static Charset parseCharset(String contentType) {
-        Matcher parameter = CHARSET_PARAMETER.matcher(contentType);
-        try {
-            return parameter.find() ? Charset.forName(parameter.group(1)) : UTF_8;
-        } catch (IllegalArgumentException e) {
-            throw ParseAbortedException.ofSyntaxError("unsupported charset in the Content-Type " + contentType);
+    private void parseTurtleRelative(byte[] bytes, int start, int end, RdfSyntax bodySyntax) {
+        switch (bodySyntax) {
+            case N_TRIPLES, N_QUADS -> new NQuadsParser(collector).parseBody(bytes, start, end, bodySyntax);
+            case N3 -> new Notation3Parser(collector).parseBody(bytes, start, end, bodySyntax);
+            default -> turtleParser.parseBody(bytes, start, end, bodySyntax);
         }
     }
 }

@@ -14,10 +14,10 @@ public enum RdfSyntax {
     N_TRIPLES("application/n-triples"),
     N_QUADS("application/n-quads", "application/nquads", "text/x-nquads"),
     TRIG("application/trig", "application/x-trig"),
-    /** The subset of Notation3 that is Turtle. The triples of a formula are not asserted, so it is a syntax error. */
+    /** Notation3 as far as it states RDF triples. The triples of a formula are not asserted, so it is a syntax error. */
     N3("text/n3", "application/n3", "text/rdf+n3"),
     JSON_LD("application/ld+json"),
-    /** JSON-LD whose context, if it names none, is that of Activity Streams 2.0. */
+    /** JSON-LD to which the context of Activity Streams 2.0 applies, even if it does not name that. */
     ACTIVITY_STREAMS("application/activity+json"),
     /**
      * Also any other {@code +json} type. JSON-LD if it has {@link ContextLinks}, {@code "@context"} or {@code "@id"}, and

@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /** Reads the IRIs, prefixed names, keywords and blank node labels of Turtle, and holds the base and prefixes. */
@@ -10,7 +11,8 @@ final class TurtleNameScanner {
     private final TermBuffer terms;
     private final PrefixTable prefixes;
     private final TripleCollector collector;
-    private BaseIri base = new BaseIri(new byte[0]);
+    /** Null in a syntax without relative IRIs. */
+    private @Nullable BaseIri base;
 
     TurtleNameScanner(TurtleInput input, TermBuffer terms, PrefixTable prefixes, TripleCollector collector) {
         this.collector = collector;
@@ -85,7 +87,7 @@ final class TurtleNameScanner {
 
     private void readIriReference() {
         input.expectToken('<');
-        collector.chargeWork(base.getExtraWork());
+        collector.chargeWork(base == null ? 0 : base.getExtraWork());
         byte[] bytes = input.getArray();
         int start = input.getPosition();
         int index = start;
@@ -97,11 +99,21 @@ final class TurtleNameScanner {
         }
         input.setPosition(index);
         if (input.acceptByte('>')) {
-            base.resolveReference(bytes, start, index, mayHaveDotSegment, terms);
+            appendIri(bytes, start, index, mayHaveDotSegment);
         } else {
             input.setPosition(start);
             byte[] reference = decodeIriReference();
-            base.resolveReference(reference, 0, reference.length, true, terms);
+            appendIri(reference, 0, reference.length, true);
+        }
+    }
+
+    private void appendIri(byte[] reference, int start, int end, boolean mayHaveDotSegment) {
+        if (base != null) {
+            base.resolveReference(reference, start, end, mayHaveDotSegment, terms);
+        } else if (BaseIri.isAbsolute(reference, start, end)) {
+            terms.appendRange(reference, start, end);
+        } else {
+            throw input.createError("expected an absolute IRI");
         }
     }
 

@@ -7,31 +7,31 @@ import static io.ltq.engine.rdf.Vocabulary.RDF_REST;
 import static io.ltq.engine.rdf.Vocabulary.RDF_TYPE;
 
 /**
- * Parses <a href="https://www.w3.org/TR/turtle/#sec-grammar-grammar">RDF 1.1 Turtle</a> and its
- * relatives from bytes to term ids. The graph names of TriG and N-Quads are validated and dropped.
+ * Parses <a href="https://www.w3.org/TR/turtle/#sec-grammar-grammar">RDF 1.1 Turtle</a> and TriG
+ * from bytes to term ids. Graph names are validated and dropped.
  *
  * <p>The scanners push each term onto a byte stack in {@link TermEncoding}. A subject stays there while its predicates
  * and objects are pushed and popped above it, and is interned only if one of its triples passes the predicate filter.
  * So no triple allocates anything, and an irrelevant one costs little more than scanning it.
  */
-final class TurtleParser {
+sealed class TurtleParser permits Notation3Parser {
     private static final int BYTES_PER_PREFIX = 64;
 
     /** What a statement starts with: a name may also name a graph, and a property list may stand alone. */
-    private enum Subject {
+    enum Subject {
         NAME,
         COLLECTION,
         PROPERTY_LIST
     }
 
-    private final TurtleInput input = new TurtleInput();
-    private final TermBuffer terms = new TermBuffer();
-    private final PrefixTable prefixes = new PrefixTable();
+    final TurtleInput input = new TurtleInput();
+    final TermBuffer terms = new TermBuffer();
+    final PrefixTable prefixes = new PrefixTable();
     private final ObjectSkipper skipper = new ObjectSkipper(prefixes);
-    private final TurtleNameScanner names;
+    final TurtleNameScanner names;
     private final TurtleLiteralScanner literals;
     private final PrologueCache prologues = new PrologueCache();
-    private final TripleCollector collector;
+    final TripleCollector collector;
     private final PredicateCache predicates;
 
     private RdfSyntax syntax = RdfSyntax.TURTLE;
@@ -60,6 +60,7 @@ final class TurtleParser {
         int previousEnd = prologues.startDocument(bytes, start, end);
         if (previousEnd == start) {
             prefixes.clearDeclarations();
+            declareDefaultPrefixes();
             predicates.clearEntries();
         } else {
             input.setPosition(previousEnd);
@@ -70,6 +71,9 @@ final class TurtleParser {
         }
         prologues.finishDocument(bytes, start);
     }
+
+    /** Turtle has none. */
+    void declareDefaultPrefixes() {}
 
     private void parseStatement(int previousEnd) {
         if (input.acceptByte('@')) {
@@ -106,9 +110,6 @@ final class TurtleParser {
             return;
         }
         parseProperties(subject);
-        if (syntax == RdfSyntax.N_QUADS && (input.peekToken() == '<' || input.peekByte() == '_')) {
-            pushResource();
-        }
         expectStatementEnd();
     }
 
@@ -144,7 +145,7 @@ final class TurtleParser {
         prologues.addDirective(previousEnd, input.getPosition(), isAbsolute);
     }
 
-    private Subject pushSubject() {
+    Subject pushSubject() {
         int first = input.peekByte();
         if (first == '[') {
             return pushBracketedNode() ? Subject.PROPERTY_LIST : Subject.NAME;
@@ -160,7 +161,7 @@ final class TurtleParser {
     }
 
     /** Parses the properties of the subject that is on top of the stack, from {@code subjectStart}. */
-    private void parsePredicateObjectList(int subjectStart) {
+    void parsePredicateObjectList(int subjectStart) {
         int subjectEnd = terms.getSize();
         int subject = NONE;
         int separator;
@@ -194,7 +195,7 @@ final class TurtleParser {
     }
 
     /** Consumes the semicolons that are next, and returns whether a predicate follows them. */
-    private boolean skipToNextPredicate() {
+    boolean skipToNextPredicate() {
         int next;
         do {
             input.skipBytes(1);
@@ -203,7 +204,7 @@ final class TurtleParser {
         return next != '.' && next != ']' && next != '}';
     }
 
-    private int parsePredicate() {
+    int parsePredicate() {
         if (input.peekToken() == 'a' && names.acceptKeyword("a", false)) {
             return collector.findPredicate(RDF_TYPE, 0, RDF_TYPE.length);
         }
@@ -219,7 +220,7 @@ final class TurtleParser {
         return predicate;
     }
 
-    private void pushObject() {
+    void pushObject() {
         int first = input.peekToken();
         if (first == '"' || first == '\'') {
             literals.readQuotedLiteral();
@@ -285,7 +286,7 @@ final class TurtleParser {
         return internTerm(start, terms.getSize());
     }
 
-    private void pushAnonymousNode() {
+    void pushAnonymousNode() {
         terms.appendAnonymousNode(collector.getBlankNodeScope(), anonymousNodeCount++);
     }
 
@@ -299,11 +300,11 @@ final class TurtleParser {
         nestingDepth--;
     }
 
-    private int internTerm(int start, int end) {
+    int internTerm(int start, int end) {
         return collector.internTerm(terms.getArray(), start, end - start);
     }
 
-    private void popTerm(int start) {
+    void popTerm(int start) {
         collector.chargeWork(terms.getSize() - start);
         terms.truncateTo(start);
     }

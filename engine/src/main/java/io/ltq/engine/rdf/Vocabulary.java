@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 /** The IRIs that parsers produce without reading them, in {@link TermEncoding}. They must not be modified. */
 @SuppressWarnings("MutablePublicArray")
 public final class Vocabulary {
+    static final String RDF_NAMESPACE = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
+
     public static final byte[] RDF_TYPE = encodeRdfIri("type");
     public static final byte[] RDF_FIRST = encodeRdfIri("first");
     public static final byte[] RDF_REST = encodeRdfIri("rest");
@@ -19,8 +21,8 @@ public final class Vocabulary {
 
     private Vocabulary() {}
 
-    private static byte[] encodeRdfIri(String localName) {
-        return ("http://www.w3.org/1999/02/22-rdf-syntax-ns#" + localName).getBytes(UTF_8);
+    static byte[] encodeRdfIri(String localName) {
+        return (RDF_NAMESPACE + localName).getBytes(UTF_8);
     }
 
     private static byte[] encodeXsdIri(String localName) {

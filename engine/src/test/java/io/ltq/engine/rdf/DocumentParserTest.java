@@ -125,9 +125,19 @@ class DocumentParserTest {
     }
 
     @Test
-    void impliesActivityStreamsContext() {
+    void needsNoSecondActivityStreamsContext() {
+        String url = "http://www.w3.org/ns/activitystreams";
+        String json = "{\"@context\": [\"" + url + "#\"], \"name\": \"Zoë\"}";
+        Map<String, String> contexts = Map.of(url, "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");
+        ParsedGraph.parseSource(new SourceDocument(ParsedGraph.BASE, "application/activity+json", json.getBytes(UTF_8)),
+                ParsedGraph.createContexts(contexts::get)).assertIsomorphicTo(EXPECTED, json);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"@context\": {\"mood\": \"urn:mood\"}, "})
+    void impliesActivityStreamsContext(String contextMember) {
         SourceDocument source = new SourceDocument(
-                ParsedGraph.BASE, "application/activity+json", "{\"name\": \"Zoë\"}".getBytes(UTF_8));
+                ParsedGraph.BASE, "application/activity+json", ("{" + contextMember + "\"name\": \"Zoë\"}").getBytes(UTF_8));
         Map<String, String> contexts = Map.of(
                 "https://www.w3.org/ns/activitystreams",
                 "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");
@@ -139,7 +149,7 @@ class DocumentParserTest {
     void keepsBlankNodesOfRdfXmlApart() {
         String xml = RDF_XML.replace(
                 "</rdf:RDF>",
-                "<rdf:Description rdf:nodeID='0000'><rdf:value rdf:nodeID='0001'/></rdf:Description></rdf:RDF>");
+                "<rdf:Description rdf:nodeID='h'><rdf:value><rdf:Description/></rdf:value><rdf:value rdf:nodeID='_'/></rdf:Description></rdf:RDF>");
         ParsedGraph.parseText("application/rdf+xml", xml)
                 .assertIsomorphicTo(ParsedGraph.parseWithJena(xml, Lang.RDFXML), xml);
     }
@@ -152,6 +162,9 @@ class DocumentParserTest {
             text/turtle; charset=utf-8; charset=UTF-8           | UTF-8
             text/turtle;charset=UTF-8;                          | UTF-8
             text/turtle; charset=                               | UTF-8
+            text/turtle; charset=iso-8859-1                     | UTF-8
+            text/turtle; charset=binary                         | UTF-8
+            text/turtle; charset=utf-16le                       | UTF-16LE
             """)
     void decodesDeclaredCharset(String contentType, Charset charset) {
         ParsedGraph.parseBytes(contentType, writeSample(RdfSyntax.TURTLE).getBytes(charset))

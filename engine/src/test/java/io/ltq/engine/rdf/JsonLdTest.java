@@ -144,6 +144,16 @@ class JsonLdTest {
                     {'urn:p': {'@value': 1, 'urn:q': 2}}||@value allows only
                     {'urn:p': {'@value': [1]}}||@value must be a scalar
                     {'@reverse': {'urn:p': 1}}||must be a node
+                    {'urn:p': {'@value': 'a', '@type': 'urn:my type'}}||must be an IRI
+                    {'@context': {'p': {'@id': 'urn:p', '@type': 'urn:my type'}}, 'p': 1}||must be an IRI
+                    {'urn:p': {'@value': 'a', '@direction': 'up'}}||@direction must be
+                    {'@context': {'@direction': 'up'}}||@direction must be
+                    {'@context': {'p': {'@id': 'urn:p', '@direction': 1}}}||@direction must be
+                    {'urn:p': {'@value': 'a', '@index': 1}}||@index must be a string
+                    {'@nest': {'@value': 'a'}}||@nest must contain
+                    {'@context': {'p': {'@id': 'urn:p', '@nest': '@id'}}}||@nest must be
+                    {'@context': {'p': {'@id': 'urn:p', '@context': {'@vocab': 1}}}}||@vocab must be
+                    {'@context': {'p': {'@id': 'urn:p', '@context': [null, {'q': {'@type': '@id'}}]}}}||not mapped to an absolute IRI
                     'text'||expected an object or an array
                     """)
     void namesTheCauseOfAnError(String json, String context, String cause) {
@@ -211,6 +221,7 @@ class JsonLdTest {
         };
         return ParsedGraph.mergeGraphs(RDFParser.fromString(json, Lang.JSONLD)
                 .base(url)
+                .resolveURIs(false)
                 .checking(false)
                 .errorHandler(ErrorHandlerFactory.errorHandlerNoLogging)
                 .set(LangJSONLD11.JSONLD_OPTIONS, new JsonLdOptions(loader)));

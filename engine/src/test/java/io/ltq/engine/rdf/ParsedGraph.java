@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,8 @@ record ParsedGraph(ParseResult result, Graph graph) {
     }
 
     static ParsedGraph parseBytes(String contentType, byte[] body) {
-        return parseSource(new SourceDocument(BASE, contentType, body), NO_CONTEXTS);
+        Map<String, String> contexts = Map.of("https://www.w3.org/ns/activitystreams", "{\"@context\": {}}");
+        return parseSource(new SourceDocument(BASE, contentType, body), createContexts(contexts::get));
     }
 
     /** Returns contexts whose bodies {@code textByUrl} gives. */

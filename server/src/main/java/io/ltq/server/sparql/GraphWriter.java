@@ -1,5 +1,7 @@
 package io.ltq.server.sparql;
 
+import org.apache.jena.riot.writer.WriterStreamRDFBlocks;
+import org.apache.jena.riot.RIOT;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -28,7 +30,9 @@ final class GraphWriter {
         if (language.equals(Lang.JSONLD)) {
             writeJsonLd(triples, output);
         } else {
-            StreamRDF writer = StreamRDFWriter.getWriterStream(output, language);
+            StreamRDF writer = language.equals(Lang.TURTLE) || language.equals(Lang.TRIG)
+                    ? new TurtleWriter(output)
+                    : StreamRDFWriter.getWriterStream(output, language);
             writer.start();
             triples.forEach(writer::triple);
             writer.finish();
@@ -91,5 +95,12 @@ final class GraphWriter {
 
     private static String formatId(Node resource) {
         return resource.isBlank() ? "_:" + resource.getBlankNodeLabel() : resource.getURI();
+    }
+
+    private static final class TurtleWriter extends WriterStreamRDFBlocks {
+        TurtleWriter(OutputStream output) {
+            super(output, RIOT.getContext());
+            fmt = new TurtleTermFormatter();
+        }
     }
 }

@@ -100,7 +100,7 @@ public final class ResultWriter {
         }
         Stream<Binding> bindings = (language.equals(ResultSetLang.RS_XML)
                         ? rows.map(ResultWriter::escapeXmlDatatypes)
-                        : rows)
+                        : rows.map(ResultWriter::prefixBlankNodes))
                 .map(ResultWriter::toBinding);
         ResultsWriter.create()
                 .lang(language)
@@ -115,6 +115,14 @@ public final class ResultWriter {
                 term -> term.datatype() == null
                         ? term
                         : RdfTerm.ofLiteral(term.value(), Util.substituteStandardEntities(term.datatype()), null));
+    }
+
+    /** Jena's CSV writer omits the {@code _:} that distinguishes a blank node from a literal. */
+    private static Map<String, RdfTerm> prefixBlankNodes(Map<String, RdfTerm> row) {
+        Map<String, RdfTerm> prefixedRow = new HashMap<>(row);
+        prefixedRow.replaceAll((variable, term) ->
+                term.type().equals(RdfTerm.BLANK_NODE) ? RdfTerm.ofLiteral("_:" + term.value(), null, null) : term);
+        return prefixedRow;
     }
 
     private static Binding toBinding(Map<String, RdfTerm> row) {

@@ -25,7 +25,7 @@ final class TsvTableWriter {
 
     static void writeTable(List<String> variables, Iterator<Map<String, RdfTerm>> rows, OutputStream output) {
         AWriter writer = IO.wrapUTF8(output);
-        NodeFormatter formatter = new NodeFormatterTTL();
+        NodeFormatter formatter = new TurtleTermFormatter();
         writer.write(variables.stream().map(variable -> "?" + variable).collect(joining("\t", "", "\n")));
         while (rows.hasNext()) {
             Map<String, RdfTerm> row = rows.next();
@@ -46,10 +46,7 @@ final class TsvTableWriter {
     private static void writeTerm(RdfTerm term, NodeFormatter formatter, AWriter writer) {
         Node node = TermEncoding.toNode(term);
         String value = term.value();
-        if (term.datatype() != null && (value.startsWith("e") || value.startsWith("E"))) {
-            // The Turtle formatter omits the quotes of a double without a mantissa, such as e1.
-            writer.write(NodeFmtLib.strNT(node));
-        } else if (!node.isLiteral() || value.isEmpty() || Character.isLetterOrDigit(value.charAt(0))) {
+        if (!node.isLiteral() || value.isEmpty() || Character.isLetterOrDigit(value.charAt(0))) {
             formatter.format(writer, node);
         } else {
             writer.write(formatPossibleFormula(node, formatter));
@@ -64,7 +61,6 @@ final class TsvTableWriter {
         if (!SpreadsheetFormulas.isFormula(field.replace("\"", ""))) {
             return field;
         }
-        // The Turtle formatter also omits the quotes of some ill-formed numbers, such as -e1.
         String quotedLiteral = NodeFmtLib.strNT(node);
         return "\"\\u%04X%s".formatted((int) quotedLiteral.charAt(1), quotedLiteral.substring(2));
     }

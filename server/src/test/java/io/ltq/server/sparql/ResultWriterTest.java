@@ -1,5 +1,6 @@
 package io.ltq.server.sparql;
 
+import org.apache.jena.vocabulary.XSD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,6 +123,24 @@ class ResultWriterTest {
         assertThat(body).asString(UTF_8).isEqualTo("?object\n" + expectedField + "\n");
         assertThat(parseColumn(ResultFormat.TSV, new ByteArrayInputStream(body)))
                 .containsExactly(node);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-,integer", "+,integer", "e1,double", "-E+1,double", "1,double", "1.,decimal", "-1.e1,double", "+.5,decimal"})
+    void preservesNumberInTurtleAndTsv(String lexicalForm, String datatypeName) {
+        RdfTerm term = RdfTerm.ofLiteral(lexicalForm, XSD.NS + datatypeName, null);
+        for (ResultFormat format : List.of(ResultFormat.TURTLE, ResultFormat.TRIG)) {
+            assertThat(writeAndParseGraph(format, Stream.of(createRow(PREDICATE, PREDICATE, term))).stream().map(Triple::getObject))
+                    .containsExactly(TermEncoding.toNode(term));
+        }
+        assertThat(parseColumn(ResultFormat.TSV, writeRows(QueryForm.SELECT, ResultFormat.TSV, Stream.of(Map.of("object", term)))))
+                .containsExactly(TermEncoding.toNode(term));
+    }
+
+    @Test
+    void marksBlankNodeInCsv() throws IOException {
+        InputStream body = writeRows(QueryForm.SELECT, ResultFormat.CSV, Stream.of(Map.of("object", RdfTerm.ofBlankNode("b7"))));
+        assertThat(body.readAllBytes()).asString(UTF_8).isEqualTo("object\r\n_:b7\r\n");
     }
 
     @Test

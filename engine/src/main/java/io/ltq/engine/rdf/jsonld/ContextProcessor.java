@@ -236,6 +236,7 @@ final class ContextProcessor {
         if (local.has("@propagate") && !local.get("@propagate").isBoolean()) {
             throw ofSyntaxError("@propagate must be a boolean");
         }
+        checkDirection(local);
         ActiveContext result = createChild(active);
         if (local.has("@base") && remoteDepth == 0) {
             byte[] reference = readNullableText(local, "@base");
@@ -250,11 +251,38 @@ final class ContextProcessor {
             result.language = readNullableText(local, "@language");
         }
         new TermDefiner(this, result, local, url, scope == Scope.PROPERTY).defineTerms();
+        for (JsonNode definition : local) {
+            if (definition.has("@context")) {
+                checkScopedContext(result, definition.get("@context"), url);
+            }
+        }
         return result;
     }
 
+    /** A scoped context must be valid even if it is never used. A remote one is not fetched only to check that. */
+    private void checkScopedContext(ActiveContext active, JsonNode scoped, @Nullable String url) {
+        for (JsonNode item : scoped.isArray() ? scoped : List.of(scoped)) {
+            if (item.isTextual() || item.has("@import")) {
+                return;
+            }
+        }
+        int initialUseCount = documentUrlUseCount;
+        applyContext(active, scoped, url, Scope.PROPERTY);
+        documentUrlUseCount = initialUseCount;
+    }
+
+    static void checkDirection(JsonNode object) {
+        if (object.hasNonNull("@direction") && !ObjectKeywords.isDirection(object.get("@direction").asText())) {
+            throw ofSyntaxError(ObjectKeywords.INVALID_DIRECTION);
+        }
+    }
+
     private byte[] resolveBase(byte[] reference, ActiveContext context) {
-        BaseIri base = BaseIri.isAbsolute(reference, 0, reference.length) ? new BaseIri(reference) : useBase(context);
+        if (BaseIri.isAbsolute(reference, 0, reference.length)) {
+            chargeBytes(reference.length);
+            return reference;
+        }
+        BaseIri base = useBase(context);
         if (base == null) {
             throw ofSyntaxError("@base is relative, and the enclosing @base is null");
         }

@@ -175,7 +175,7 @@ final class Expander {
         if (tape.isContainer(value) || (keywords.language != NO_TOKEN && !tape.isString(value))) {
             throw tape.createError(value, "@value must be a scalar, and a string if it has a @language");
         }
-        if (datatype != null && !BaseIri.isAbsolute(datatype, 0, datatype.length)) {
+        if (datatype != null && !BaseIri.isValidIri(datatype, 0, datatype.length)) {
             throw tape.createError(keywords.type, "the @type of a value must be an IRI");
         }
         byte[] language = keywords.language == NO_TOKEN ? null : tape.copyText(keywords.language);

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
 /** Parses JSON-LD bodies into a {@link TripleCollector}, and reuses its buffers between them. Confined to one thread. */
 public final class JsonLdParser {
     private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
+    private static final Pattern ACTIVITY_STREAMS_REFERENCE =
+            Pattern.compile("https?://www\\.w3\\.org/ns/activitystreams(?:\\.jsonld)?#?");
     private static final List<byte[]> JSON_LD_MARKERS = List.of("@context\"".getBytes(UTF_8), "@id\"".getBytes(UTF_8));
     private static final Pattern REMOTE_CONTEXT_START = Pattern.compile("\\{\\s*+\"@context\"\\s*+:[\\s\\[]*+\"");
     private static final int MAX_START_BYTES = 48;
@@ -53,7 +55,7 @@ public final class JsonLdParser {
             context = processor.applyImplied(context, contextUrls.get(0), JsonTape.ROOT);
         } else if (syntax == RdfSyntax.ACTIVITY_STREAMS
                 && tape.isObject(JsonTape.ROOT)
-                && tape.findContext(JsonTape.ROOT) == JsonTape.NO_TOKEN) {
+                && !namesActivityStreamsContext()) {
             context = processor.applyImplied(context, ACTIVITY_STREAMS_CONTEXT, JsonTape.ROOT);
         }
         new Expander(tape, terms, processor)
@@ -68,6 +70,19 @@ public final class JsonLdParser {
                 && REMOTE_CONTEXT_START
                         .matcher(new String(body, 0, Math.min(body.length, MAX_START_BYTES), ISO_8859_1))
                         .lookingAt();
+    }
+
+    private boolean namesActivityStreamsContext() {
+        int context = tape.findContext(JsonTape.ROOT);
+        if (context == JsonTape.NO_TOKEN) {
+            return false;
+        }
+        for (int item = tape.getFirstItem(context); item < tape.skipToken(context); item = tape.skipToken(item)) {
+            if (tape.isString(item) && ACTIVITY_STREAMS_REFERENCE.matcher(new String(tape.copyText(item), UTF_8)).matches()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean containsMarker(byte[] body) {

@@ -1,5 +1,6 @@
 package io.ltq.engine.rdf.jsonld;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
 
 import io.ltq.engine.rdf.ByteSearch;
@@ -10,6 +11,8 @@ import io.ltq.engine.rdf.jsonld.ContextProcessor.Scope;
  * of the keyword's value, or {@link JsonTape#NO_TOKEN}. The members of {@code @nest} count as the object's own.
  */
 final class ObjectKeywords {
+    static final String INVALID_DIRECTION = "@direction must be ltr, rtl or null";
+
     int id = NO_TOKEN;
     int type = NO_TOKEN;
     int value = NO_TOKEN;
@@ -34,6 +37,10 @@ final class ObjectKeywords {
             mask |= 1 << keyword.ordinal();
         }
         return mask;
+    }
+
+    static boolean isDirection(String text) {
+        return text.equals("ltr") || text.equals("rtl");
     }
 
     boolean hasKeyword(Keyword keyword) {
@@ -61,7 +68,11 @@ final class ObjectKeywords {
                     if (!tape.isObject(item)) {
                         throw tape.createError(item, "@nest must contain objects");
                     }
+                    int outerValue = value;
                     addMembers(tape, processor, nestContext, item);
+                    if (value != outerValue) {
+                        throw tape.createError(item, "@nest must contain objects without @value");
+                    }
                 }
             } else if (term.keyword != Keyword.CONTEXT) {
                 addKeyword(tape, context, term.keyword, key);
@@ -77,6 +88,13 @@ final class ObjectKeywords {
         switch (keyword) {
             case ID -> id = requireString(tape, key + 1, keyword);
             case LANGUAGE -> language = tape.isNull(key + 1) ? NO_TOKEN : requireString(tape, key + 1, keyword);
+            case INDEX -> requireString(tape, key + 1, keyword);
+            case DIRECTION -> {
+                if (!tape.isNull(key + 1)
+                        && !(tape.isString(key + 1) && isDirection(new String(tape.copyText(key + 1), UTF_8)))) {
+                    throw tape.createError(key + 1, INVALID_DIRECTION);
+                }
+            }
             case VALUE -> value = key + 1;
             case LIST -> list = key + 1;
             case SET -> set = key + 1;

@@ -152,6 +152,13 @@ final class TermDefiner {
             }
             definition.indexProperty = property.getBytes(UTF_8);
         }
+        ContextProcessor.checkDirection(entries);
+        if (entries.has("@nest")) {
+            Keyword nest = Keyword.findByText(readText(term, entries, "@nest"));
+            if (nest != null && nest != Keyword.NEST) {
+                throw createError(term, "@nest must be a term or @nest");
+            }
+        }
         definition.scopedContext = entries.get("@context");
         definition.scopedContextUrl = url;
         if (entries.has("@language") && !entries.has("@type")) {
@@ -176,7 +183,7 @@ final class TermDefiner {
         Keyword keyword = Keyword.findByText(expanded, 0, expanded.length);
         if (keyword != null && TYPE_KEYWORDS.contains(keyword)) {
             definition.typeKeyword = keyword;
-        } else if (BaseIri.isAbsolute(expanded, 0, expanded.length)) {
+        } else if (BaseIri.isValidIri(expanded, 0, expanded.length)) {
             definition.datatype = expanded;
         } else {
             throw createError(term, "@type must be an IRI, @id, @vocab, @json or @none");

@@ -120,7 +120,7 @@ final class TermStack {
         context.appendIri(text, textStart, textEnd, true, null, bytes);
         collector.chargeWork(WORK_PER_TERM + textEnd - textStart + bytes.getSize() - start);
         int predicate;
-        if (normalizeIri(start)) {
+        if (endsWithValidIri(start)) {
             predicate = collector.findPredicate(bytes.getArray(), start, bytes.getSize() - start);
         } else {
             int colon = ByteSearch.findEither(bytes.getArray(), start, bytes.getSize(), ':', ':');
@@ -156,7 +156,7 @@ final class TermStack {
         appendIri(context, token, relativity);
         if (bytes.getSize() - start >= 2 && bytes.getArray()[start] == '_' && bytes.getArray()[start + 1] == ':') {
             appendLabelledNode(bytes.removeFrom(start));
-        } else if (!normalizeIri(start)) {
+        } else if (!endsWithValidIri(start)) {
             discardBytes(start);
         }
         return finishTerm(kind, start);
@@ -222,12 +222,8 @@ final class TermStack {
         }
     }
 
-    /** Charges what dot segments remove, because only the rest is charged as a term. */
-    private boolean normalizeIri(int start) {
-        int initialSize = bytes.getSize();
-        boolean isValid = BaseIri.normalizeIri(bytes, start);
-        collector.chargeWork(initialSize - bytes.getSize());
-        return isValid;
+    private boolean endsWithValidIri(int start) {
+        return BaseIri.isValidIri(bytes.getArray(), start, bytes.getSize());
     }
 
     private void discardBytes(int start) {
@@ -279,7 +275,7 @@ final class TermStack {
         bytes.appendByte(TermEncoding.DATATYPE);
         int start = bytes.getSize();
         bytes.appendBytes(datatype);
-        return normalizeIri(start);
+        return endsWithValidIri(start);
     }
 
     private boolean appendLanguage(byte[] tag) {
