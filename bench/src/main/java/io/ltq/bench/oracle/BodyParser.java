@@ -1,5 +1,7 @@
 package io.ltq.bench.oracle;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.apicatalog.jsonld.JsonLdError;
 import com.apicatalog.jsonld.JsonLdErrorCode;
 import com.apicatalog.jsonld.JsonLdOptions;
@@ -8,11 +10,13 @@ import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.graph.Triple;
@@ -40,6 +44,9 @@ final class BodyParser {
     private static final ErrorHandler ERRORS = ErrorHandlerFactory.errorHandlerExceptionOnError();
     private static final String ACTIVITY_STREAMS_TYPE = "application/activity+json";
     private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
+
+    private static final Pattern ACTIVITY_STREAMS_REFERENCE =
+            Pattern.compile("[\\[,:]\\s*\"https?://www\\.w3\\.org/ns/activitystreams(?:\\.jsonld)?#?\"");
 
     private final Function<String, byte @Nullable []> jsonLdContexts;
     private final Map<String, String> resolvedAbsoluteIris = new HashMap<>();
@@ -70,6 +77,8 @@ final class BodyParser {
                 .map(part -> part.substring("charset=".length()))
                 .findFirst()
                 .orElse("utf-8");
+        boolean hasByteOrderMark = body.length > 0 && (body[0] & 0xFF) >= 0xEF;
+        boolean xmlUsesCharset = !hasByteOrderMark && typeParts.stream().anyMatch(part -> part.matches("charset=.+"));
         switch (mediaType.endsWith("+json") ? "application/json" : mediaType) {
             // Some servers label TriG as Turtle, of which it is a superset.
             case "text/turtle",
@@ -85,7 +94,13 @@ final class BodyParser {
                 runParser(RDFParser.fromString(decodeText(charset, body), Lang.NQ), url, sink);
             case "application/json" -> parseJsonLd(url, mediaType, contextUrl, decodeText(charset, body), sink);
             case "application/rdf+xml", "application/xml", "text/xml" ->
-                runParser(RDFParser.source(new ByteArrayInputStream(body)).lang(Lang.RDFXML), url, sink);
+                runParser(
+                        xmlUsesCharset
+                                ? RDFParser.fromString(decodeAs(charset, body), Lang.RDFXML)
+                                : RDFParser.source(new ByteArrayInputStream(body))
+                                        .lang(Lang.RDFXML),
+                        url,
+                        sink);
             default -> throw new RiotException("contentType " + contentType + " is not an RDF format");
         }
         return graph;
@@ -125,12 +140,16 @@ final class BodyParser {
         boolean hasContext = text.contains("\"@context\"");
         if (isOtherJson && contextUrl != null) {
             options.setExpandContext(contextUrl);
-        } else if (mediaType.equals(ACTIVITY_STREAMS_TYPE) && !hasContext) {
+        } else if (mediaType.equals(ACTIVITY_STREAMS_TYPE)
+                && !ACTIVITY_STREAMS_REFERENCE.matcher(text).find()) {
             options.setExpandContext(ACTIVITY_STREAMS_CONTEXT);
         } else if (isOtherJson && !hasContext && !text.contains("\"@id\"")) {
             throw new RiotException("the " + mediaType + " body has neither @context nor @id");
         }
-        runParser(RDFParser.fromString(text, Lang.JSONLD).set(LangJSONLD11.JSONLD_OPTIONS, options), url, sink);
+        runParser(
+                RDFParser.fromString(text, Lang.JSONLD).resolveURIs(false).set(LangJSONLD11.JSONLD_OPTIONS, options),
+                url,
+                sink);
     }
 
     private JsonDocument loadContext(String url) throws JsonLdError {
@@ -145,7 +164,14 @@ final class BodyParser {
         parser.base(url).checking(false).errorHandler(ERRORS).parse(sink);
     }
 
+    /** The charset counts only for a body that is not UTF-8. A zero byte at its start shows UTF-16. */
     private static String decodeText(String charset, byte[] body) {
+        String utf8Text = new String(body, UTF_8);
+        boolean isUtf8 = Arrays.equals(utf8Text.getBytes(UTF_8), body) && utf8Text.lastIndexOf(0, 1) < 0;
+        return decodeAs(isUtf8 ? "utf-8" : charset, body);
+    }
+
+    private static String decodeAs(String charset, byte[] body) {
         try {
             String text = Charset.forName(charset)
                     .newDecoder()

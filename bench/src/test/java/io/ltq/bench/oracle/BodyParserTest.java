@@ -29,7 +29,10 @@ class BodyParserTest {
             text/turtle | \uFEFF<> <http://pod.test/x/../p> "é" .
             Text/Turtle; charset="UTF-8" | <g> { <> <p> "é" }
             text/turtle; charset=utf-8; qs=0.9 | <> <p> "é" .
+            text/turtle; charset=iso-8859-1 | <> <p> "é" .
             text/n3 | <> <p> "é" .
+            application/activity+json | {"@context":{},"id":"http://pod.test/a","p":"é"}
+            application/xml; charset=utf-8 | <?xml version="1.0" encoding="iso-8859-1"?><r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns="http://pod.test/"><r:Description r:about=""><p>é</p></r:Description></r:RDF>
             application/activity+json | {"id":"http://pod.test/a","p":"é"}
             application/json | {"@id":"http://pod.test/a","http://pod.test/p":"é"}
             application/xml | <r:RDF xmlns:r="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns="http://pod.test/"><r:Description r:about=""><p>é</p></r:Description></r:RDF>

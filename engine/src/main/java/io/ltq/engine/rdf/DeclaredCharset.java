@@ -20,7 +20,8 @@ record DeclaredCharset(String name) {
     private static final long TRANSCODING_BYTES_PER_BYTE = 7;
 
     /** Jena's {@code ContentType} finds a charset only if it is the sole parameter. */
-    private static final Pattern PARAMETER = Pattern.compile(";\\s*charset=[\"']?([^\\s;,\"']+)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern PARAMETER =
+            Pattern.compile(";\\s*charset=[\"']?([^\\s;,\"']+)", Pattern.CASE_INSENSITIVE);
 
     static DeclaredCharset ofContentType(String contentType) {
         Matcher parameter = PARAMETER.matcher(contentType);
@@ -44,7 +45,8 @@ record DeclaredCharset(String name) {
     boolean appliesToXml(byte[] body) {
         String start = new String(body, 0, Math.min(body.length, 3), ISO_8859_1);
         return !name.isEmpty()
-                && Stream.of("\u00EF\u00BB\u00BF", "\u00FE\u00FF", "\u00FF\u00FE").noneMatch(start::startsWith);
+                && Stream.of("\u00EF\u00BB\u00BF", "\u00FE\u00FF", "\u00FF\u00FE")
+                        .noneMatch(start::startsWith);
     }
 
     /** Converts {@code body} from this charset to UTF-8. */

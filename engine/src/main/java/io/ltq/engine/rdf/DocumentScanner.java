@@ -1,16 +1,9 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.rdf.jsonld.JsonLdParser;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the parser for each body's content type, with one {@link TermSink}. Confined to one thread. */
@@ -54,13 +47,21 @@ final class DocumentScanner {
                     yield true;
                 }
                 case JSON_LD, ACTIVITY_STREAMS, JSON ->
-                    getJsonLdParser().parseBody(charset.decodeUtf8Syntax(document.body(), collector), bodySyntax, contextUrls, contexts);
+                    getJsonLdParser()
+                            .parseBody(
+                                    charset.decodeUtf8Syntax(document.body(), collector),
+                                    bodySyntax,
+                                    contextUrls,
+                                    contexts);
                 case RDF_XML, XML -> {
                     if (budget.isForEventLoop()) {
                         throw new ParseAbortedException(ParseResult.OVER_BUDGET);
                     }
                     boolean usesCharset = charset.appliesToXml(document.body());
-                    yield new RdfXmlParser(collector, bodySyntax).parseBody(usesCharset ? charset.transcodeBody(document.body(), collector) : document.body(), usesCharset);
+                    yield new RdfXmlParser(collector, bodySyntax)
+                            .parseBody(
+                                    usesCharset ? charset.transcodeBody(document.body(), collector) : document.body(),
+                                    usesCharset);
                 }
             };
             return isRdf ? ParseResult.PARSED : new ParseResult.NotRdf(document.contentType());

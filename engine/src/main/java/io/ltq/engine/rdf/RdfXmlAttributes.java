@@ -12,8 +12,18 @@ import org.xml.sax.Attributes;
 final class RdfXmlAttributes {
     /** The local names that are neither types nor properties. */
     static final Set<String> SYNTAX_NAMES = Set.of(
-            "RDF", "ID", "about", "parseType", "resource", "nodeID", "datatype", "aboutEach", "aboutEachPrefix", "bagID",
-            "Description", "li");
+            "RDF",
+            "ID",
+            "about",
+            "parseType",
+            "resource",
+            "nodeID",
+            "datatype",
+            "aboutEach",
+            "aboutEachPrefix",
+            "bagID",
+            "Description",
+            "li");
 
     /** Documents from before 2004 write these without a namespace. */
     private static final Set<String> UNQUALIFIED_NAMES = Set.of("ID", "about", "resource", "parseType", "type");

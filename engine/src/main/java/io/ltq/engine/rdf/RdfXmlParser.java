@@ -120,7 +120,8 @@ final class RdfXmlParser extends DefaultHandler2 {
         TripleCollector.checkNestingDepth(openElements.size() + xmlLiteral.getDepth());
         long tagLength = namespace.length() + 2L * qualifiedName.length();
         for (int index = 0; index < attributes.getLength(); index++) {
-            tagLength += (long) attributes.getURI(index).length() + attributes.getValue(index).length();
+            tagLength += (long) attributes.getURI(index).length()
+                    + attributes.getValue(index).length();
         }
         chargeText(tagLength);
         if (isInXmlLiteral()) {
@@ -152,7 +153,8 @@ final class RdfXmlParser extends DefaultHandler2 {
                         element.datatype == null
                                 ? terms.encodePlainLiteral(text.toString(), element.language)
                                 : terms.encodeTypedLiteral(text.toString(), element.datatype));
-            case XML_LITERAL -> addObject(element, terms.encodeTypedLiteral(text.toString(), encodeRdfIri("XMLLiteral")));
+            case XML_LITERAL ->
+                addObject(element, terms.encodeTypedLiteral(text.toString(), encodeRdfIri("XMLLiteral")));
             case COLLECTION -> appendCell(element, RDF_NIL);
             default -> {}
         }
@@ -279,7 +281,8 @@ final class RdfXmlParser extends DefaultHandler2 {
 
     private void addPropertyAttributes(Element element, byte[] subject, RdfXmlAttributes attributes) {
         for (RdfXmlAttributes.Property property : attributes.properties) {
-            boolean isType = property.namespace().equals(RDF_NAMESPACE) && property.localName().equals("type");
+            boolean isType = property.namespace().equals(RDF_NAMESPACE)
+                    && property.localName().equals("type");
             terms.addTriple(
                     subject,
                     expandName(element, property.namespace(), property.localName()),

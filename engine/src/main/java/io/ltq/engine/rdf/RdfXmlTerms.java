@@ -97,7 +97,8 @@ final class RdfXmlTerms {
     private String requireName(String name) {
         boolean isValid = !name.isEmpty()
                 && (name.charAt(0) == '_' || TurtleCharacters.isPrefixStart(name.codePointAt(0)))
-                && name.codePoints().allMatch(character -> character == '.' || TurtleCharacters.isNameCharacter(character));
+                && name.codePoints()
+                        .allMatch(character -> character == '.' || TurtleCharacters.isNameCharacter(character));
         if (!isValid) {
             throw errorFactory.apply("'" + name + "' is not an XML name without a colon");
         }

@@ -1,7 +1,7 @@
 package io.ltq.engine.rdf;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the IRIs, prefixed names, keywords and blank node labels of Turtle, and holds the base and prefixes. */
 final class TurtleNameScanner {

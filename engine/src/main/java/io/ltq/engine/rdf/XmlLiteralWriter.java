@@ -59,7 +59,11 @@ final class XmlLiteralWriter {
     }
 
     void writeInstruction(String target, String data) {
-        output.append("<?").append(target).append(data.isEmpty() ? "" : " ").append(data).append("?>");
+        output.append("<?")
+                .append(target)
+                .append(data.isEmpty() ? "" : " ")
+                .append(data)
+                .append("?>");
     }
 
     private void declareIfNeeded(String qualifiedName, String namespace) {

@@ -27,16 +27,25 @@ final class XmlReaders {
                 MAX_ENTITY_CHARACTER_LIMIT, MIN_ENTITY_CHARACTER_LIMIT + MAX_ENTITY_CHARACTERS_PER_BYTE * bodyLength);
         // 0 turns off a limit that the others or the TripleCollector imply.
         Map<String, Number> limits = Map.of(
-                "entityExpansionLimit", MIN_EXPANSION_LIMIT + bodyLength / MIN_REFERENCE_BYTES,
-                "totalEntitySizeLimit", maxEntityCharacters,
-                "elementAttributeLimit", MAX_ATTRIBUTE_COUNT,
-                "maxXMLNameLimit", Integer.MAX_VALUE,
-                "maxGeneralEntitySizeLimit", 0,
-                "maxParameterEntitySizeLimit", 0,
-                "entityReplacementLimit", 0,
-                "maxElementDepth", 0);
+                "entityExpansionLimit",
+                MIN_EXPANSION_LIMIT + bodyLength / MIN_REFERENCE_BYTES,
+                "totalEntitySizeLimit",
+                maxEntityCharacters,
+                "elementAttributeLimit",
+                MAX_ATTRIBUTE_COUNT,
+                "maxXMLNameLimit",
+                Integer.MAX_VALUE,
+                "maxGeneralEntitySizeLimit",
+                0,
+                "maxParameterEntitySizeLimit",
+                0,
+                "entityReplacementLimit",
+                0,
+                "maxElementDepth",
+                0);
         try {
-            XMLReader reader = SAXParserFactory.newDefaultNSInstance().newSAXParser().getXMLReader();
+            XMLReader reader =
+                    SAXParserFactory.newDefaultNSInstance().newSAXParser().getXMLReader();
             reader.setFeature("http://apache.org/xml/features/nonvalidating/load-external-dtd", false);
             reader.setFeature("http://xml.org/sax/features/external-general-entities", false);
             reader.setFeature("http://xml.org/sax/features/external-parameter-entities", false);

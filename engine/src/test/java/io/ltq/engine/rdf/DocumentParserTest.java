@@ -129,15 +129,19 @@ class DocumentParserTest {
         String url = "http://www.w3.org/ns/activitystreams";
         String json = "{\"@context\": [\"" + url + "#\"], \"name\": \"Zoë\"}";
         Map<String, String> contexts = Map.of(url, "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");
-        ParsedGraph.parseSource(new SourceDocument(ParsedGraph.BASE, "application/activity+json", json.getBytes(UTF_8)),
-                ParsedGraph.createContexts(contexts::get)).assertIsomorphicTo(EXPECTED, json);
+        ParsedGraph.parseSource(
+                        new SourceDocument(ParsedGraph.BASE, "application/activity+json", json.getBytes(UTF_8)),
+                        ParsedGraph.createContexts(contexts::get))
+                .assertIsomorphicTo(EXPECTED, json);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "\"@context\": {\"mood\": \"urn:mood\"}, "})
     void impliesActivityStreamsContext(String contextMember) {
         SourceDocument source = new SourceDocument(
-                ParsedGraph.BASE, "application/activity+json", ("{" + contextMember + "\"name\": \"Zoë\"}").getBytes(UTF_8));
+                ParsedGraph.BASE,
+                "application/activity+json",
+                ("{" + contextMember + "\"name\": \"Zoë\"}").getBytes(UTF_8));
         Map<String, String> contexts = Map.of(
                 "https://www.w3.org/ns/activitystreams",
                 "{\"@context\": {\"@vocab\": \"https://vocabulary.example/\"}}");

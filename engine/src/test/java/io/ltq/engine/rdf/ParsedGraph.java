@@ -1,11 +1,11 @@
 package io.ltq.engine.rdf;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;

@@ -51,7 +51,9 @@ class RdfXmlParserTest {
     void readsSameTermsAsTurtle(String properties, String turtle) {
         ParsedGraph.parseText(MEDIA_TYPE, createDocument(properties))
                 .assertIsomorphicTo(
-                        ParsedGraph.parseText("text/turtle", PREFIXES + "<#it> " + turtle + " .").graph(), properties);
+                        ParsedGraph.parseText("text/turtle", PREFIXES + "<#it> " + turtle + " .")
+                                .graph(),
+                        properties);
     }
 
     @ParameterizedTest
@@ -74,7 +76,9 @@ class RdfXmlParserTest {
         assertThat(ParsedGraph.parseText(MEDIA_TYPE, createDocument(properties)).result())
                 .isInstanceOfSatisfying(
                         ParseResult.Malformed.class,
-                        error -> assertThat(error.detail()).startsWith("line 1, column ").contains(cause));
+                        error -> assertThat(error.detail())
+                                .startsWith("line 1, column ")
+                                .contains(cause));
     }
 
     @Test
@@ -92,7 +96,8 @@ class RdfXmlParserTest {
             ;charset=UTF-8|`\uFEFF`|UTF-16LE
             """)
     void prefersByteOrderMarkToCharsetToDeclaration(String parameters, String prologue, Charset charset) {
-        ParsedGraph.parseBytes(MEDIA_TYPE + parameters, (prologue + createDocument("<x:p>Zürich</x:p>")).getBytes(charset))
+        ParsedGraph.parseBytes(
+                        MEDIA_TYPE + parameters, (prologue + createDocument("<x:p>Zürich</x:p>")).getBytes(charset))
                 .assertIsomorphicTo(ParsedGraph.parseWithJena("<#it> <urn:x:p> 'Zürich' .", Lang.TURTLE), parameters);
     }
 
@@ -109,17 +114,20 @@ class RdfXmlParserTest {
     }
 
     @ParameterizedTest
-    @CsvSource(quoteCharacter = '`', value = {"text,<x:p>&e9;</x:p>", "text,<x:p x:q='&e9;'/>", "``,<x:p>&e9;</x:p>"})
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"text,<x:p>&e9;</x:p>", "text,<x:p x:q='&e9;'/>", "``,<x:p>&e9;</x:p>"})
     void refusesExponentialEntities(String text, String properties) {
         String entities = IntStream.range(0, 9)
                 .mapToObj(index -> "<!ENTITY e" + (index + 1) + " '" + ("&e" + index + ";").repeat(10) + "'>")
                 .collect(Collectors.joining());
         String xml = "<!DOCTYPE r [<!ENTITY e0 '" + text + "'>" + entities + "]>" + createDocument(properties);
-        assertThat(ParsedGraph.parseBytes(MEDIA_TYPE, xml.getBytes(UTF_8)).result()).isInstanceOf(ParseResult.TooLarge.class);
+        assertThat(ParsedGraph.parseBytes(MEDIA_TYPE, xml.getBytes(UTF_8)).result())
+                .isInstanceOf(ParseResult.TooLarge.class);
     }
 
     private static String createDocument(String properties) {
-        return "<rdf:RDF xmlns:rdf='" + RDF_NAMESPACE + "' xmlns:x='urn:x:'><rdf:Description rdf:about='#it'>" + properties
-                + "</rdf:Description></rdf:RDF>";
+        return "<rdf:RDF xmlns:rdf='" + RDF_NAMESPACE + "' xmlns:x='urn:x:'><rdf:Description rdf:about='#it'>"
+                + properties + "</rdf:Description></rdf:RDF>";
     }
 }

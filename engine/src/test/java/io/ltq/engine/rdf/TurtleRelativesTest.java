@@ -25,8 +25,10 @@ class TurtleRelativesTest {
                 "@base <urn:x:> ."
             })
     void rejectsTurtleInLineFormats(String text) {
-        assertThat(ParsedGraph.parseText("application/n-triples", text).result()).isInstanceOf(ParseResult.Malformed.class);
-        assertThat(ParsedGraph.parseText("application/n-quads", text).result()).isInstanceOf(ParseResult.Malformed.class);
+        assertThat(ParsedGraph.parseText("application/n-triples", text).result())
+                .isInstanceOf(ParseResult.Malformed.class);
+        assertThat(ParsedGraph.parseText("application/n-quads", text).result())
+                .isInstanceOf(ParseResult.Malformed.class);
     }
 
     @ParameterizedTest
@@ -37,7 +39,8 @@ class TurtleRelativesTest {
             application/ld+json|{"@context": {"@base": "https://h.example/a/../b"}, "urn:p": {"@id": ""}}
             """)
     void keepsDotSegmentsOfAbsoluteIri(String contentType, String text) {
-        assertThat(ParsedGraph.parseText(contentType, text).graph().stream().map(triple -> triple.getObject().getURI()))
+        assertThat(ParsedGraph.parseText(contentType, text).graph().stream()
+                        .map(triple -> triple.getObject().getURI()))
                 .containsExactly("https://h.example/a/../b");
     }
 
@@ -56,7 +59,8 @@ class TurtleRelativesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'a' <p> <b> .", "<a> is <p> of 'b' .", "'a'!<p> <q> 1 .", "<a> is <p> <b> .", "?x <p> <b> ."})
+    @ValueSource(
+            strings = {"'a' <p> <b> .", "<a> is <p> of 'b' .", "'a'!<p> <q> 1 .", "<a> is <p> <b> .", "?x <p> <b> ."})
     void rejectsNotation3ThatIsNotRdf(String text) {
         assertThat(ParsedGraph.parseText("text/n3", text).result()).isInstanceOf(ParseResult.Malformed.class);
     }

@@ -1,7 +1,5 @@
 package io.ltq.server.sparql;
 
-import org.apache.jena.riot.writer.WriterStreamRDFBlocks;
-import org.apache.jena.riot.RIOT;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -19,8 +17,10 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.rdf.model.impl.Util;
 import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RIOT;
 import org.apache.jena.riot.system.StreamRDF;
 import org.apache.jena.riot.system.StreamRDFWriter;
+import org.apache.jena.riot.writer.WriterStreamRDFBlocks;
 
 /** Serializes the triples of a CONSTRUCT or DESCRIBE, except as RDF/XML, in linear time and with every term from a pod escaped. */
 final class GraphWriter {

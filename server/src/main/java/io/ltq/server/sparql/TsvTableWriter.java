@@ -14,7 +14,6 @@ import org.apache.jena.atlas.io.StringWriterI;
 import org.apache.jena.graph.Node;
 import org.apache.jena.riot.out.NodeFmtLib;
 import org.apache.jena.riot.out.NodeFormatter;
-import org.apache.jena.riot.out.NodeFormatterTTL;
 
 /**
  * Serializes the rows of a SELECT as SPARQL TSV results. A literal that a spreadsheet would evaluate has its first

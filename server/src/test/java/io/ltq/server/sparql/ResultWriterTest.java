@@ -1,6 +1,5 @@
 package io.ltq.server.sparql;
 
-import org.apache.jena.vocabulary.XSD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +30,7 @@ import org.apache.jena.sparql.resultset.ResultsReader;
 import org.apache.jena.sparql.sse.SSE;
 import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.vocabulary.RDF;
+import org.apache.jena.vocabulary.XSD;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,20 +126,33 @@ class ResultWriterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-,integer", "+,integer", "e1,double", "-E+1,double", "1,double", "1.,decimal", "-1.e1,double", "+.5,decimal"})
+    @CsvSource({
+        "-,integer",
+        "+,integer",
+        "e1,double",
+        "-E+1,double",
+        "1,double",
+        "1.,decimal",
+        "-1.e1,double",
+        "+.5,decimal"
+    })
     void preservesNumberInTurtleAndTsv(String lexicalForm, String datatypeName) {
         RdfTerm term = RdfTerm.ofLiteral(lexicalForm, XSD.NS + datatypeName, null);
         for (ResultFormat format : List.of(ResultFormat.TURTLE, ResultFormat.TRIG)) {
-            assertThat(writeAndParseGraph(format, Stream.of(createRow(PREDICATE, PREDICATE, term))).stream().map(Triple::getObject))
+            assertThat(writeAndParseGraph(format, Stream.of(createRow(PREDICATE, PREDICATE, term))).stream()
+                            .map(Triple::getObject))
                     .containsExactly(TermEncoding.toNode(term));
         }
-        assertThat(parseColumn(ResultFormat.TSV, writeRows(QueryForm.SELECT, ResultFormat.TSV, Stream.of(Map.of("object", term)))))
+        assertThat(parseColumn(
+                        ResultFormat.TSV,
+                        writeRows(QueryForm.SELECT, ResultFormat.TSV, Stream.of(Map.of("object", term)))))
                 .containsExactly(TermEncoding.toNode(term));
     }
 
     @Test
     void marksBlankNodeInCsv() throws IOException {
-        InputStream body = writeRows(QueryForm.SELECT, ResultFormat.CSV, Stream.of(Map.of("object", RdfTerm.ofBlankNode("b7"))));
+        InputStream body =
+                writeRows(QueryForm.SELECT, ResultFormat.CSV, Stream.of(Map.of("object", RdfTerm.ofBlankNode("b7"))));
         assertThat(body.readAllBytes()).asString(UTF_8).isEqualTo("object\r\n_:b7\r\n");
     }
 

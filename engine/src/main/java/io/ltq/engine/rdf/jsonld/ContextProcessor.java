@@ -272,7 +272,8 @@ final class ContextProcessor {
     }
 
     static void checkDirection(JsonNode object) {
-        if (object.hasNonNull("@direction") && !ObjectKeywords.isDirection(object.get("@direction").asText())) {
+        if (object.hasNonNull("@direction")
+                && !ObjectKeywords.isDirection(object.get("@direction").asText())) {
             throw ofSyntaxError(ObjectKeywords.INVALID_DIRECTION);
         }
     }

@@ -78,7 +78,10 @@ public final class JsonLdParser {
             return false;
         }
         for (int item = tape.getFirstItem(context); item < tape.skipToken(context); item = tape.skipToken(item)) {
-            if (tape.isString(item) && ACTIVITY_STREAMS_REFERENCE.matcher(new String(tape.copyText(item), UTF_8)).matches()) {
+            if (tape.isString(item)
+                    && ACTIVITY_STREAMS_REFERENCE
+                            .matcher(new String(tape.copyText(item), UTF_8))
+                            .matches()) {
                 return true;
             }
         }

@@ -1,7 +1,7 @@
 package io.ltq.engine.rdf.jsonld;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.ltq.engine.rdf.jsonld.JsonTape.NO_TOKEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.ByteSearch;
 import io.ltq.engine.rdf.jsonld.ContextProcessor.Scope;
