@@ -119,10 +119,11 @@ public final class ResultWriter {
 
     /** Jena's CSV writer omits the {@code _:} that distinguishes a blank node from a literal. */
     private static Map<String, RdfTerm> prefixBlankNodes(Map<String, RdfTerm> row) {
-        Map<String, RdfTerm> prefixedRow = new HashMap<>(row);
-        prefixedRow.replaceAll((variable, term) ->
-                term.type().equals(RdfTerm.BLANK_NODE) ? RdfTerm.ofLiteral("_:" + term.value(), null, null) : term);
-        return prefixedRow;
+        return RowEscaping.escapeTerms(
+                row,
+                term -> term.type().equals(RdfTerm.BLANK_NODE)
+                        ? RdfTerm.ofLiteral("_:" + term.value(), null, null)
+                        : term);
     }
 
     private static Binding toBinding(Map<String, RdfTerm> row) {
