@@ -106,6 +106,10 @@ test("shows a preview, and explains a cancelled query through its manifest", asy
   await submitQuery(page, `SELECT (COUNT(*) AS ?count) { <${pod.url}/preview> :item ?item . ?item :name ?name }`);
   await page.getByRole("cell", { name: "1" }).waitFor();
   await page.getByText("1 row, 1 provisional").waitFor();
+  assert.deepEqual(await downloadRows(page, "CSV"), {
+    fileName: "ltq-results-partial.csv",
+    content: 'count\r\n"1"\r\n',
+  });
   await page.getByRole("button", { name: "Cancel" }).click();
   await waitForLabel(page, "Partial");
   await page.getByRole("button", { name: "cancelled 1" }).click();
@@ -307,7 +311,9 @@ test("keeps a query and its options through a reload and the choice of an exampl
   await page.reload();
   await page.getByLabel("History").selectOption("ASK { ?s :draft ?o }");
   await assertDraft();
-  await page.getByLabel("History").selectOption("Clear history");
+  await page.getByLabel("History").press("End");
+  assert.match(JSON.stringify(await page.context().storageState()), /ASK/);
+  await getButton(page, "Clear history").click();
   assert.doesNotMatch(JSON.stringify(await page.context().storageState()), /ASK/);
 });
 
@@ -361,6 +367,60 @@ test("cancels a query with millions of rows after 100,000, and exports those", a
   const { fileName, content } = await downloadRows(page, "CSV");
   assert.deepEqual([fileName, content.trim().split("\n").length], ["ltq-results-partial.csv", 100_001]);
   assert.notEqual((await client.getStatus((await waitForAcceptance(page)).queryId)).state, "running");
+  assert.match(await page.locator("#statistics").innerText(), /Rows\s+100,000\s+Documents read\s+1\s/);
+});
+
+test("does not truncate an answer of exactly 100,000 rows", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT * { <${putHub("/exact", 400)}> :item ?first, ?second } LIMIT 100000`, {
+    "Maximum documents": "1",
+  });
+  await waitForLabel(page, /Complete|Partial|Limit reached|Truncated/);
+  assert.notEqual(await page.locator("#label").innerText(), "Truncated");
+  assert.match(await page.locator("#statistics").innerText(), /Rows\s+100,000\s+Documents read\s+1\s/);
+});
+
+test("shows every text and author of a post, and each row without ?post as a post of its own", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  pod.putDocument("/empty", "");
+  const values = '(:p "a" "Ann") (:p "b" "Anne") (UNDEF "c" "Bob") (UNDEF "d" "Bob")';
+  await submitQuery(page, `SELECT * { VALUES (?post ?text ?authorName) { ${values} } } ORDER BY ?text`, {
+    Seeds: `${pod.url}/empty`,
+  });
+  await waitForLabel(page, "Complete");
+  const posts = await page
+    .locator("article")
+    .evaluateAll((articles) =>
+      articles.map((article) => [...article.querySelectorAll("b, p + p")].map((part) => part.textContent)),
+    );
+  assert.deepEqual(posts, [
+    ["Ann", "Anne", "a", "b"],
+    ["Bob", "c"],
+    ["Bob", "d"],
+  ]);
+});
+
+test("explains a failed document in a complete answer as speculative", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  // Whether a speculative request is sent depends on the order of responses, so the stream is a fixture.
+  const events = [
+    { type: "accepted", id: "fixture", form: "select", variables: [] },
+    {
+      type: "end",
+      status: "complete",
+      rowCount: 0,
+      counts: { read: 1, failed: 1 },
+      reasons: {},
+      unreadSeeds: [],
+      unmatchedPatterns: [],
+    },
+  ];
+  await page.route("**/v1/queries", (route) =>
+    route.fulfill({ body: events.map((event) => `${JSON.stringify(event)}\n`).join("") }),
+  );
+  await submitQuery(page, "SELECT * {}");
+  await waitForLabel(page, "Complete");
+  assert.match(await page.locator("#explanation").innerText(), /^Only speculative documents failed/);
 });
 
 test("does not call a partial ASK false, or warn of a satisfied LIMIT", async (context) => {
@@ -372,11 +432,10 @@ test("does not call a partial ASK false, or warn of a satisfied LIMIT", async (c
   assert.doesNotMatch(await page.locator("#explanation").innerText(), /failed|hide/);
   await submitQuery(page, `ASK { <${pod.url}/limit> :item ?item . ?item :name "b" }`, { "Maximum documents": "1" });
   await page.getByText("No match in the documents read").waitFor();
-  assert.deepEqual(JSON.parse((await downloadRows(page, "JSON")).content), {
-    ltqStatus: "partial",
-    head: {},
-    boolean: false,
-  });
+  assert.ok(await getButton(page, "Download").isHidden(), "expected no export of an unknown answer");
+  await submitQuery(page, `ASK { <${pod.url}/limit> :absent ?item }`);
+  await page.getByText("The answer is false.").waitFor();
+  assert.deepEqual(JSON.parse((await downloadRows(page, "JSON")).content), { head: {}, boolean: false });
 });
 
 test("shows the cause, the query's id and a retry when a query or its manifest call fails", async (context) => {
@@ -425,6 +484,67 @@ test("finds a WebID's pod in the manifest, names a filter that hides entries, an
     );
     await assertAccessible(page, `entry-${width}`);
   }
+});
+
+/** Returns an unsigned JWT with the claims of the demo's user, replaced by `claims`. */
+function deriveToken(claims: object): string {
+  const [header = "", payload = ""] = cluster.userToken.split(".");
+  const userClaims = JSON.parse(Buffer.from(payload, "base64url").toString()) as object;
+  return `${header}.${Buffer.from(JSON.stringify({ ...userClaims, ...claims })).toString("base64url")}.unsigned`;
+}
+
+const otherUserToken = deriveToken({ webid: "https://other.example/#me", sub: "https://other.example/#me" });
+const userChanges: Record<string, (page: Page) => Promise<unknown>> = {
+  "another user's token is pasted": (page) => page.getByLabel("Access token").fill(otherUserToken),
+  "a link has another user's token": (page) => page.goto(new URL(`#token=${otherUserToken}`, page.url()).href),
+  "the token is removed": (page) => page.getByLabel("Access token").fill(""),
+};
+
+for (const [name, changeUser] of Object.entries(userChanges)) {
+  test(`removes the rows, manifest, plan and history when ${name}`, async (context) => {
+    pod.putDocument("/secret", '<> :name "secret" .');
+    const page = await openPage(context, browser, cluster.consoleUrl);
+    await submitQuery(page, `SELECT * { <${pod.url}/secret> :name ?name }`);
+    await page.getByText("1 of 1 document").waitFor({ state: "attached" });
+    await waitForAcceptance(page);
+
+    await changeUser(page);
+
+    await waitForLabel(page, "Idle");
+    assert.ok(await getButton(page, "Download").isHidden());
+    await page.getByLabel("Example", { exact: true }).selectOption("Followed users");
+    assert.doesNotMatch((await page.locator("main").textContent()) ?? "", /secret|Node:/);
+    assert.doesNotMatch(JSON.stringify(await page.context().storageState()), /secret/);
+  });
+}
+
+test("keeps a running query through a renewal, and cancels it as its owner when the user changes", async (context) => {
+  pod.putDocument("/owned", '<> :item <#a>, <owned-tail#b> . <#a> :name "secret" .');
+  context.after(pod.putBlockedDocument("/owned-tail", ""));
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, `SELECT ?name { <${pod.url}/owned> :item/:name ?name }`);
+  await page.getByRole("cell", { name: "secret" }).waitFor();
+  const { queryId } = await waitForAcceptance(page);
+  await page.getByLabel("Access token").fill(deriveToken({ exp: 2 ** 32 }));
+  await page.getByLabel("Access token").fill(cluster.userToken);
+  assert.equal(await page.getByRole("cell", { name: "secret" }).count(), 1);
+  assert.match((await page.getByLabel("History").textContent()) ?? "", /owned/);
+
+  await page.getByLabel("Access token").fill(otherUserToken);
+
+  assert.equal(await page.getByRole("cell").count(), 0);
+  assert.deepEqual((await client.resumeQuery(queryId).collectResult()).reasons, { cancelled: 1 });
+  const [request] = await Promise.all([page.waitForRequest("**/v1/queries"), getButton(page, "Run query").click()]);
+  assert.equal(request.headers().authorization, `Bearer ${otherUserToken}`);
+});
+
+test("after a reload, lists a user's history only once that user's token is back", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await submitQuery(page, "ASK { VALUES ?secret { 1 } }");
+  await page.reload();
+  assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /secret/);
+  await page.getByLabel("Access token").fill(cluster.userToken);
+  assert.match((await page.getByLabel("History").textContent()) ?? "", /secret/);
 });
 
 test("keeps the manifest's filter, scroll position, selection and focus through a rerun", async (context) => {

@@ -1,6 +1,6 @@
 import type { AcceptedEvent, Bindings, RdfTerm } from "@ltq/client";
 
-/** The final rows that the console has received. */
+/** The rows that the console shows. While the query runs, they include provisional ones. */
 export interface Answer extends Pick<AcceptedEvent, "form" | "variables"> {
   rows: readonly Bindings[];
   /** False until the query has ended as complete. */

@@ -32,7 +32,9 @@ export class DetailLoader<T> {
     const onRetry = (cause: unknown) =>
       (this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`);
     try {
-      this.#showDetail(await this.#fetchDetail(queryId, { signal, onRetry }));
+      const detail = await this.#fetchDetail(queryId, { signal, onRetry });
+      signal.throwIfAborted();
+      this.#showDetail(detail);
       this.#status.replaceChildren();
     } catch (error) {
       if (signal.aborted) return;

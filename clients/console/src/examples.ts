@@ -1,3 +1,5 @@
+import { readUserClaims } from "../../typescript/src/token-claims.js";
+
 const PLACEHOLDER_WEB_ID = "https://alice.example/profile#me";
 
 /** Reads only the documents that can change the answer. */
@@ -59,13 +61,6 @@ ORDER BY ?predicate`,
 }
 
 function findWebId(token: string): string | undefined {
-  try {
-    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const claims = JSON.parse(new TextDecoder().decode(bytes)) as { webid?: string; sub?: string };
-    return [claims.webid, claims.sub].find((claim) => claim && /^https?:\/\/[^\s<>"{}|^`\\]+$/.test(claim));
-  } catch {
-    // The token is empty or not a JWT.
-    return undefined;
-  }
+  const { webid, sub } = readUserClaims(token);
+  return [webid, sub].find((claim) => claim && /^https?:\/\/[^\s<>"{}|^`\\]+$/.test(claim));
 }

@@ -8,7 +8,7 @@ const FORMATS = {
   json: { mediaType: "application/sparql-results+json", filePrefix: "", formatAnswer: formatJson },
 };
 
-/** Copies or downloads all final rows, whichever of them are visible. */
+/** Copies or downloads all rows, whichever of them are visible. */
 export class ExportControls {
   readonly #controls = getElement("export", HTMLElement);
   readonly #formatSelect = getElement("export-format", HTMLSelectElement);
@@ -27,7 +27,9 @@ export class ExportControls {
   setAnswer(answer: Answer | undefined): void {
     this.#answer = answer;
     this.#controls.hidden = !answer;
-    if (!answer) this.#note.textContent = "";
+    if (answer) return;
+    this.#note.textContent = "";
+    URL.revokeObjectURL(this.#downloadUrl);
   }
 
   #getFormatName(): keyof typeof FORMATS {

@@ -10,6 +10,8 @@ const DATE_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", ti
 export interface Post {
   firstRow: Bindings;
   hasFinalRow: boolean;
+  authorNames: Set<string>;
+  texts: Set<string>;
   likers: Set<string>;
   commentTextsById: Map<string, string>;
 }
@@ -18,26 +20,31 @@ export function isFeedQuery(variables: readonly string[]): boolean {
   return ["post", "text", "authorName"].every((variable) => variables.includes(variable));
 }
 
-/** Returns the posts in the order of their first rows. */
+/** Returns the posts in the order of their first rows. A row without `?post` is a post of its own. */
 export function groupPosts({ rows, provisionalRows }: MergedRows): Post[] {
-  const postsByIri = new Map<string | undefined, Post>();
-  for (const row of rows) {
-    const post: Post = postsByIri.get(row.post?.value) ?? {
+  const postsByKey = new Map<string | number, Post>();
+  for (const [index, row] of rows.entries()) {
+    const key = row.post?.value ?? index;
+    const post: Post = postsByKey.get(key) ?? {
       firstRow: row,
       hasFinalRow: false,
+      authorNames: new Set(),
+      texts: new Set(),
       likers: new Set(),
       commentTextsById: new Map(),
     };
-    postsByIri.set(row.post?.value, post);
+    postsByKey.set(key, post);
     post.hasFinalRow ||= !provisionalRows.has(row);
+    if (row.authorName) post.authorNames.add(row.authorName.value);
+    if (row.text) post.texts.add(row.text.value);
     if (row.liker) post.likers.add(row.liker.value);
     if (row.commentText) post.commentTextsById.set((row.comment ?? row.commentText).value, row.commentText.value);
   }
-  return [...postsByIri.values()];
+  return [...postsByKey.values()];
 }
 
-export function createPostElement({ firstRow, hasFinalRow, likers, commentTextsById }: Post): HTMLElement {
-  const authorName = firstRow.authorName?.value ?? "";
+export function createPostElement(post: Post): HTMLElement {
+  const { firstRow, hasFinalRow, authorNames, texts, likers, commentTextsById } = post;
   const counts = {
     like: Number(firstRow.likeCount?.value ?? likers.size),
     comment: Number(firstRow.commentCount?.value ?? commentTextsById.size),
@@ -45,21 +52,21 @@ export function createPostElement({ firstRow, hasFinalRow, likers, commentTextsB
   const heading = createElement(
     "p",
     "inline-list",
-    createElement("b", "", createIsolatedText(authorName)),
+    ...[...authorNames].map((name) => createElement("b", "", createIsolatedText(name))),
     createLink(firstRow.post?.value ?? "", firstRow.created ? formatDate(firstRow.created.value) : "Post"),
     ...Object.entries(counts)
       .filter(([, count]) => count > 0)
       .map(([noun, count]) => createElement("span", "muted", formatCount(count, noun))),
   );
-  const text = createElement("p", "", createIsolatedText(firstRow.text?.value ?? ""));
+  const paragraphs = [...texts].map((text) => createElement("p", "", createIsolatedText(text)));
   const comments = [...commentTextsById.values()]
     .slice(0, VISIBLE_COMMENT_COUNT)
     .map((comment) => createElement("blockquote", "", createIsolatedText(comment)));
   return createElement(
     "article",
     hasFinalRow ? "post" : "post provisional",
-    createAvatar(authorName),
-    createElement("div", "stack", heading, text, ...comments),
+    createAvatar(firstRow.authorName?.value ?? ""),
+    createElement("div", "stack", heading, ...paragraphs, ...comments),
   );
 }
 

@@ -1,4 +1,5 @@
 import { LtqError, type QueryRequest, type Rule } from "@ltq/client";
+import { findUserKey } from "../../typescript/src/token-claims.js";
 import { getElement } from "./dom.js";
 import { createExamples, EXAMPLE_RULE } from "./examples.js";
 import { formatError } from "./format.js";
@@ -7,6 +8,7 @@ import { QueryHistory, type Draft } from "./query-history.js";
 
 /** The editor with its examples, history, options and token. The token exists only as the value of its input. */
 export class QueryForm {
+  onTokenChange: ((token: string) => void) | undefined;
   readonly #form = getElement("query-form", HTMLFormElement);
   readonly #editor = new QueryEditor();
   readonly #history = new QueryHistory((draft) => this.#replaceDraft(draft));
@@ -14,13 +16,16 @@ export class QueryForm {
   readonly #resetButton = getElement("reset-options", HTMLButtonElement);
   readonly #tokenInput = getElement("token", HTMLInputElement);
   readonly #exampleSelect = getElement("examples", HTMLSelectElement);
-  /** The text of the last example, which the history need not keep. */
-  #exampleQuery = "";
+  /** The text of the last example or of the previous user, which the history does not keep unless it is run. */
+  #transientQuery: string | undefined;
 
   constructor(onSubmit: (request: QueryRequest) => void) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
-    this.#tokenInput.addEventListener("input", () => this.#loadExample(this.#readDraft().rule ?? ""));
+    this.#tokenInput.addEventListener("input", () => {
+      this.#loadExample(this.#readDraft().rule ?? "");
+      this.#applyToken();
+    });
     getElement("query", HTMLElement).addEventListener("input", () => (this.#exampleSelect.value = ""));
     for (const field of this.#fields) field.addEventListener("input", () => this.#handleChange());
     this.#resetButton.addEventListener("click", () => this.#writeDraft({ query: this.#readDraft().query }));
@@ -84,7 +89,7 @@ export class QueryForm {
   /** Moves the user's own query to the history first. */
   #replaceDraft(draft: Draft, exampleTitle = ""): void {
     const previousDraft = this.#readDraft();
-    if (previousDraft.query && previousDraft.query !== this.#exampleQuery) this.#history.addEntry(previousDraft);
+    if (previousDraft.query && previousDraft.query !== this.#transientQuery) this.#history.addEntry(previousDraft);
     this.#exampleSelect.value = exampleTitle;
     this.#writeDraft(draft);
   }
@@ -105,7 +110,17 @@ export class QueryForm {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
     if (!query) return;
     this.#replaceDraft({ ...this.#readDraft(), query, rule }, this.#exampleSelect.value);
-    this.#exampleQuery = query;
+    this.#transientQuery = query;
+  }
+
+  /** Must follow the replacement of a draft, which otherwise enters the next user's history. */
+  #applyToken(): void {
+    const userKey = findUserKey(this.getToken());
+    if (userKey !== this.#history.userKey) {
+      if (this.#history.userKey !== undefined) this.#transientQuery = this.#readDraft().query;
+      this.#history.changeUser(userKey);
+    }
+    this.onTokenChange?.(this.getToken());
   }
 
   /** A link only fills in the form: it never runs a query with the user's token. */
@@ -117,6 +132,7 @@ export class QueryForm {
     const query = parameters.get("query");
     if (query) this.#replaceDraft({ query, rule: parameters.get("rule") ?? "" });
     else this.#loadExample();
+    this.#applyToken();
     getElement("run", HTMLButtonElement).focus();
   }
 

@@ -3,31 +3,52 @@ import { getElement } from "./dom.js";
 /** The values of the form's named fields. The token's input has no name, so it is never stored. */
 export type Draft = Partial<Record<string, string>>;
 
+/** A draft in the history. `userKey` is absent if the form had no user's token. */
+type Entry = Draft & { userKey?: string };
+
 const HISTORY_KEY = "ltq.history";
 const DRAFT_KEY = "ltq.draft";
 const MAX_ENTRY_COUNT = 30;
 const MAX_LABEL_LENGTH = 90;
 
-/** Keeps the tab's draft in session storage, and the drafts that were run or replaced in local storage. */
+/**
+ * Keeps the tab's draft in session storage, and the drafts that were run or replaced in local storage.
+ * Invariant: the list has only the current user's entries, also after a reload, which discards the token.
+ */
 export class QueryHistory {
   readonly #select = getElement("history", HTMLSelectElement);
-  #entries: Draft[] = [];
+  readonly #clearButton = getElement("clear-history", HTMLButtonElement);
+  #userKey: string | undefined;
+  #entries: Entry[] = [];
 
   constructor(onSelect: (draft: Draft) => void) {
     this.#select.addEventListener("change", () => {
       const draft = this.#entries[this.#select.selectedIndex - 1];
       if (draft) onSelect(draft);
-      else writeDrafts("localStorage", HISTORY_KEY, []);
       this.#loadEntries();
     });
+    this.#clearButton.addEventListener("click", () => this.#storeEntries([]));
     window.addEventListener("storage", () => this.#loadEntries());
     this.#loadEntries();
   }
 
-  addEntry(draft: Draft): void {
-    const others = this.#entries.filter((entry) => JSON.stringify(entry) !== JSON.stringify(draft));
-    writeDrafts("localStorage", HISTORY_KEY, [draft, ...others].slice(0, MAX_ENTRY_COUNT));
+  get userKey(): string | undefined {
+    return this.#userKey;
+  }
+
+  /** Deletes the entries of all other users. */
+  changeUser(userKey: string | undefined): void {
+    this.#userKey = userKey;
     this.#loadEntries();
+    this.#storeEntries(this.#entries);
+  }
+
+  addEntry(draft: Draft): void {
+    const entry: Entry = { ...draft, userKey: this.#userKey };
+    const others = readDrafts("localStorage", HISTORY_KEY).filter(
+      (other) => JSON.stringify(other) !== JSON.stringify(entry),
+    );
+    this.#storeEntries([entry, ...others].slice(0, MAX_ENTRY_COUNT));
   }
 
   saveDraft(draft: Draft): void {
@@ -38,11 +59,16 @@ export class QueryHistory {
     return readDrafts("sessionStorage", DRAFT_KEY)[0];
   }
 
+  #storeEntries(entries: readonly Entry[]): void {
+    writeDrafts("localStorage", HISTORY_KEY, entries);
+    this.#loadEntries();
+  }
+
   #loadEntries(): void {
-    this.#entries = readDrafts("localStorage", HISTORY_KEY);
-    const labels = ["History…", ...this.#entries.map(formatLabel), "Clear history"];
+    this.#entries = readDrafts("localStorage", HISTORY_KEY).filter((entry) => entry.userKey === this.#userKey);
+    const labels = ["History…", ...this.#entries.map(formatLabel)];
     this.#select.replaceChildren(...labels.map((label) => new Option(label)));
-    this.#select.disabled = this.#entries.length === 0;
+    this.#select.disabled = this.#clearButton.hidden = this.#entries.length === 0;
   }
 }
 

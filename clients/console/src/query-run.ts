@@ -1,4 +1,4 @@
-import type { LtqClient, LtqError, QueryEvent, QueryRequest, QueryStream } from "@ltq/client";
+import type { Bindings, LtqClient, LtqError, QueryEvent, QueryRequest, QueryStatus, QueryStream } from "@ltq/client";
 
 /** Bounds the page's memory. A homepage has a few hundred rows. */
 export const MAX_ROW_COUNT = 100_000;
@@ -7,10 +7,13 @@ const MAX_TASK_DURATION_MS = 30;
 
 export type RunState = "Running" | "Reconnecting" | "Busy, retrying" | "Cancelling";
 
-export type RunOutcome = { type: "ended" | "withdrawn" | "truncated" } | { type: "failed"; error: unknown };
+export type RunOutcome =
+  | { type: "ended" | "withdrawn" }
+  | { type: "truncated"; status: QueryStatus | undefined }
+  | { type: "failed"; error: unknown };
 
 export interface RunListener {
-  onEvent(event: QueryEvent, stream: QueryStream): void;
+  onEvent(event: QueryEvent): void;
   onState(state: RunState): void;
   onCancellationFailure(error: unknown): void;
 }
@@ -23,6 +26,7 @@ export class QueryRun {
   readonly #controller = new AbortController();
   #listener: RunListener | undefined;
   #isCancelling = false;
+  #truncatedRows: readonly Bindings[] | undefined;
 
   constructor(client: LtqClient, request: QueryRequest, listener: RunListener) {
     this.request = request;
@@ -36,6 +40,15 @@ export class QueryRun {
     return this.#stream.id;
   }
 
+  /** The final rows, at most MAX_ROW_COUNT. */
+  get rows(): readonly Bindings[] {
+    return this.#truncatedRows ?? this.#stream.rows;
+  }
+
+  get preview(): readonly Bindings[] {
+    return this.#stream.preview ?? [];
+  }
+
   get isCancellable(): boolean {
     return this.#listener !== undefined && !this.#isCancelling;
   }
@@ -47,12 +60,13 @@ export class QueryRun {
       for await (const event of this.#stream) {
         if (event.type === "accepted" && this.#isCancelling) void this.#sendCancellation();
         if (!this.#listener) return { type: "withdrawn" };
-        this.#reportState("Running");
-        this.#listener.onEvent(event, this.#stream);
-        if (event.type === "row" && event.offset + 1 === MAX_ROW_COUNT) {
-          await this.cancelQuery();
-          return { type: "truncated" };
+        // Only a further row shows that the answer has more than MAX_ROW_COUNT.
+        if (event.type === "row" && event.offset === MAX_ROW_COUNT) {
+          this.#truncatedRows = this.#stream.rows.toSpliced(event.rank, 1);
+          return { type: "truncated", status: await this.cancelQuery() };
         }
+        this.#reportState("Running");
+        this.#listener.onEvent(event);
         if (event.type === "row" && performance.now() > yieldAtMs) {
           await yieldToBrowser();
           yieldAtMs = performance.now() + MAX_TASK_DURATION_MS;
@@ -67,11 +81,11 @@ export class QueryRun {
   }
 
   /** An accepted query ends as partial through its stream. */
-  async cancelQuery(): Promise<void> {
-    if (!this.isCancellable) return;
+  async cancelQuery(): Promise<QueryStatus | undefined> {
+    if (!this.isCancellable) return undefined;
     this.#isCancelling = true;
     this.#reportState("Cancelling");
-    await this.#sendCancellation();
+    return this.#sendCancellation();
   }
 
   /** Cancels the query without reporting its remaining events. */
@@ -80,12 +94,13 @@ export class QueryRun {
     this.#listener = undefined;
   }
 
-  async #sendCancellation(): Promise<void> {
+  async #sendCancellation(): Promise<QueryStatus | undefined> {
     try {
-      if (this.id) await this.#client.cancelQuery(this.id);
+      return this.id ? await this.#client.cancelQuery(this.id) : undefined;
     } catch (error) {
       this.#isCancelling = false;
       this.#listener?.onCancellationFailure(error);
+      return undefined;
     }
   }
 

@@ -12,7 +12,6 @@ import { TraversalView } from "./traversal-view.js";
 
 /** Runs one query at a time and passes its events to the views. A different request cancels the running one. */
 export class QueryRunner {
-  readonly #client: LtqClient;
   readonly #form: QueryForm;
   readonly #cancelButton = getElement("cancel", HTMLButtonElement);
   readonly #errorContainer = getElement("query-error", HTMLElement);
@@ -25,6 +24,7 @@ export class QueryRunner {
     (manifest) => this.#manifest.setEntries(manifest.documents),
   );
   readonly #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
+  #client: LtqClient;
   #run: QueryRun | undefined;
 
   constructor(client: LtqClient, form: QueryForm) {
@@ -33,14 +33,31 @@ export class QueryRunner {
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
   }
 
+  /** Cancels the previous user's query, with that user's client, and removes all that the page shows of it. */
+  changeUser(client: LtqClient): void {
+    this.#client = client;
+    const run = this.#run;
+    this.#run = undefined;
+    run?.abandonQuery();
+    // The notice of a refused request has no result, and its retry is the next step after a missing token.
+    if (run?.id) this.#errorContainer.replaceChildren();
+    this.#cancelButton.disabled = true;
+    this.#results.resetView("Run a query to see its rows as they are found.");
+    this.#traversal.showIdle();
+    this.#manifest.resetView();
+    this.#manifestLoader.showPlaceholder("Run a query to see the documents that it reaches.");
+    showPlan(undefined);
+    this.#planLoader.showPlaceholder("Run a query to see its plan.");
+  }
+
   async runQuery(request: QueryRequest): Promise<void> {
     if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
     this.#run?.abandonQuery();
     this.#resetViews(this.#run?.request.query === request.query);
-    const run = new QueryRun(this.#client, request, {
-      onEvent: (event, stream) => {
+    const run: QueryRun = new QueryRun(this.#client, request, {
+      onEvent: (event) => {
         this.#traversal.showEvent(event);
-        this.#results.showEvent(event, stream);
+        this.#results.showEvent(event, run);
         if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
       },
@@ -60,7 +77,7 @@ export class QueryRunner {
 
   #resetViews(isRerun: boolean): void {
     this.#errorContainer.replaceChildren();
-    this.#results.resetView();
+    this.#results.resetView("No rows received.");
     this.#traversal.resetView();
     this.#showState("Running");
     if (!isRerun) this.#manifest.resetView();
@@ -82,7 +99,7 @@ export class QueryRunner {
     this.#cancelButton.disabled = true;
     if (outcome.type !== "ended") {
       this.#results.showInterruption();
-      this.#traversal.showInterruption(outcome.type);
+      this.#traversal.showInterruption(outcome);
     }
     if (outcome.type === "failed") {
       this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());

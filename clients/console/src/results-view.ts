@@ -1,10 +1,11 @@
-import type { AcceptedEvent, QueryEvent, QueryStream, RdfTerm } from "@ltq/client";
+import type { AcceptedEvent, QueryEvent, RdfTerm } from "@ltq/client";
 import { listTerms } from "./answer.js";
 import { createIsolatedText, createLink, createTable, getElement, patchChildren, type Content } from "./dom.js";
 import { ExportControls } from "./export-controls.js";
 import { createPostElement, groupPosts, isFeedQuery } from "./feed.js";
 import { formatCount } from "./format.js";
 import { PreviewMerger, type MergedRows } from "./preview-merger.js";
+import type { QueryRun } from "./query-run.js";
 
 const PAGE_SIZE = 50;
 const RENDER_INTERVAL_MS = 100;
@@ -24,7 +25,7 @@ export class ResultsView {
   readonly #tableCheckbox = getElement("show-table", HTMLInputElement);
   readonly #moreButton = getElement("show-more", HTMLButtonElement);
   readonly #exportControls = new ExportControls();
-  #query: { stream: QueryStream; accepted: AcceptedEvent; merger: PreviewMerger } | undefined;
+  #query: { run: QueryRun; accepted: AcceptedEvent; merger: PreviewMerger } | undefined;
   #state: keyof typeof NO_MATCH_TEXTS = "running";
   #visibleCount = PAGE_SIZE;
   #renderTimer: number | undefined;
@@ -37,20 +38,20 @@ export class ResultsView {
     });
   }
 
-  resetView(): void {
+  resetView(note: string): void {
     this.#query = undefined;
     this.#state = "running";
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
-    this.#note.textContent = "No rows received.";
+    this.#note.textContent = note;
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
     this.#exportControls.setAnswer(undefined);
   }
 
-  showEvent(event: QueryEvent, stream: QueryStream): void {
+  showEvent(event: QueryEvent, run: QueryRun): void {
     if (event.type === "accepted") {
-      this.#query = { stream, accepted: event, merger: new PreviewMerger(event.variables) };
+      this.#query = { run, accepted: event, merger: new PreviewMerger(event.variables) };
     }
     if (event.type === "row") this.#query?.merger.addFinalRow(event.bindings);
     if (event.type === "end") {
@@ -71,13 +72,17 @@ export class ResultsView {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = undefined;
     if (!this.#query) return;
-    const { stream, accepted, merger } = this.#query;
-    this.#exportControls.setAnswer({ ...accepted, rows: stream.rows, isComplete: this.#state === "complete" });
+    const { run, accepted, merger } = this.#query;
+    const isComplete = this.#state === "complete";
     if (accepted.form === "ask") {
-      this.#note.textContent = stream.rows.length > 0 ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
+      const hasMatch = run.rows.length > 0;
+      // No export format has a value for an unknown answer.
+      this.#exportControls.setAnswer(hasMatch || isComplete ? { ...accepted, rows: run.rows, isComplete } : undefined);
+      this.#note.textContent = hasMatch ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
       return;
     }
-    const merged = merger.mergeRows(stream.rows, this.#state === "running" ? (stream.preview ?? []) : []);
+    const merged = merger.mergeRows(run.rows, this.#state === "running" ? run.preview : []);
+    this.#exportControls.setAnswer({ ...accepted, rows: merged.rows, isComplete });
     const isFeed = isFeedQuery(accepted.variables);
     const postCount = isFeed && !this.#tableCheckbox.checked ? this.#renderFeed(merged) : undefined;
     if (postCount === undefined) this.#renderTable(accepted.variables, merged);

@@ -1,7 +1,7 @@
 import type { EndEvent, QueryEvent } from "@ltq/client";
 import { createBadge, createButton, createDefinitions, createElement, getElement } from "./dom.js";
 import { formatCount, formatSeconds } from "./format.js";
-import { MAX_ROW_COUNT, type RunState } from "./query-run.js";
+import { MAX_ROW_COUNT, type RunOutcome, type RunState } from "./query-run.js";
 import { TraversalChart, type Sample } from "./traversal-chart.js";
 
 /** Shows a query's state, statistics and chart and, at its end, the label with its reasons. */
@@ -19,6 +19,10 @@ export class TraversalView {
 
   constructor(onSelectReason: (reason: string) => void) {
     this.#onSelectReason = onSelectReason;
+    this.showIdle();
+  }
+
+  showIdle(): void {
     this.resetView();
     this.#setLabel(createBadge("neutral", "Idle"));
   }
@@ -52,13 +56,18 @@ export class TraversalView {
   }
 
   /** Labels a stream that stopped without an `end` event. */
-  showInterruption(cause: "withdrawn" | "truncated" | "failed"): void {
-    this.#renderStatistics({ ...this.#latestSample, elapsedMs: performance.now() - this.#startMs });
-    if (cause === "truncated") {
+  showInterruption(outcome: RunOutcome): void {
+    const sample = { ...this.#latestSample, elapsedMs: performance.now() - this.#startMs };
+    this.#renderStatistics(sample);
+    if (outcome.type === "truncated") {
+      // The rows may have preceded every progress event.
+      if (outcome.status) {
+        this.#addSample({ ...sample, counts: { ...sample.counts, read: outcome.status.documentsRead } });
+      }
       this.#setLabel(createBadge("warning", "Truncated"));
       this.#explanation.textContent = `The console cancels a query after ${formatCount(MAX_ROW_COUNT, "row")}. Add a LIMIT, or run it with “ltq query”.`;
     } else {
-      this.#setLabel(cause === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
+      this.#setLabel(outcome.type === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
     }
   }
 
@@ -85,9 +94,13 @@ export class TraversalView {
   }
 
   /** Returns the label and its summary. Documents that a satisfied LIMIT or ASK did not need are no loss. */
-  #describeEnd({ status, reasons }: EndEvent): [HTMLElement, string] {
+  #describeEnd({ status, counts, reasons }: EndEvent): [HTMLElement, string] {
     if (status === "complete") {
-      return [createBadge("success", "Complete"), "No reachable document failed or was skipped."];
+      const summary =
+        (counts.failed ?? 0) + (counts.skipped ?? 0) > 0
+          ? "Only speculative documents failed or were skipped. The answer does not need them."
+          : "No reachable document failed or was skipped.";
+      return [createBadge("success", "Complete"), summary];
     }
     if (!isLimitOnlyReason(reasons)) return [createBadge("warning", "Partial"), "Documents failed or were skipped:"];
     const label = createBadge("success", this.#isAsk ? "Match found" : "Limit reached");

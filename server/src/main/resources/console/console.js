@@ -721,6 +721,23 @@ function createMeter(label, fraction) {
   return createElement("span", "", meter, ` ${Math.round(fraction * 100)}%`);
 }
 
+// typescript/src/token-claims.ts
+function readUserClaims(token) {
+  try {
+    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
+    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes));
+    return { iss, webid, sub };
+  } catch {
+    return {};
+  }
+}
+function findUserKey(token) {
+  const { iss, webid, sub } = readUserClaims(token);
+  const subject = webid ?? sub;
+  return subject === void 0 ? void 0 : JSON.stringify([iss, subject]);
+}
+
 // console/src/examples.ts
 var PLACEHOLDER_WEB_ID = "https://alice.example/profile#me";
 var EXAMPLE_RULE = "demand";
@@ -774,14 +791,8 @@ ORDER BY ?predicate`
   };
 }
 function findWebId(token) {
-  try {
-    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const claims = JSON.parse(new TextDecoder().decode(bytes));
-    return [claims.webid, claims.sub].find((claim) => claim && /^https?:\/\/[^\s<>"{}|^`\\]+$/.test(claim));
-  } catch {
-    return void 0;
-  }
+  const { webid, sub } = readUserClaims(token);
+  return [webid, sub].find((claim) => claim && /^https?:\/\/[^\s<>"{}|^`\\]+$/.test(claim));
 }
 
 // console/src/query-editor.ts
@@ -819,21 +830,34 @@ var MAX_ENTRY_COUNT = 30;
 var MAX_LABEL_LENGTH = 90;
 var QueryHistory = class {
   #select = getElement("history", HTMLSelectElement);
+  #clearButton = getElement("clear-history", HTMLButtonElement);
+  #userKey;
   #entries = [];
   constructor(onSelect) {
     this.#select.addEventListener("change", () => {
       const draft = this.#entries[this.#select.selectedIndex - 1];
       if (draft) onSelect(draft);
-      else writeDrafts("localStorage", HISTORY_KEY, []);
       this.#loadEntries();
     });
+    this.#clearButton.addEventListener("click", () => this.#storeEntries([]));
     window.addEventListener("storage", () => this.#loadEntries());
     this.#loadEntries();
   }
-  addEntry(draft) {
-    const others = this.#entries.filter((entry) => JSON.stringify(entry) !== JSON.stringify(draft));
-    writeDrafts("localStorage", HISTORY_KEY, [draft, ...others].slice(0, MAX_ENTRY_COUNT));
+  get userKey() {
+    return this.#userKey;
+  }
+  /** Deletes the entries of all other users. */
+  changeUser(userKey) {
+    this.#userKey = userKey;
     this.#loadEntries();
+    this.#storeEntries(this.#entries);
+  }
+  addEntry(draft) {
+    const entry = { ...draft, userKey: this.#userKey };
+    const others = readDrafts("localStorage", HISTORY_KEY).filter(
+      (other) => JSON.stringify(other) !== JSON.stringify(entry)
+    );
+    this.#storeEntries([entry, ...others].slice(0, MAX_ENTRY_COUNT));
   }
   saveDraft(draft) {
     writeDrafts("sessionStorage", DRAFT_KEY, [draft]);
@@ -841,11 +865,15 @@ var QueryHistory = class {
   loadDraft() {
     return readDrafts("sessionStorage", DRAFT_KEY)[0];
   }
+  #storeEntries(entries) {
+    writeDrafts("localStorage", HISTORY_KEY, entries);
+    this.#loadEntries();
+  }
   #loadEntries() {
-    this.#entries = readDrafts("localStorage", HISTORY_KEY);
-    const labels = ["History…", ...this.#entries.map(formatLabel), "Clear history"];
+    this.#entries = readDrafts("localStorage", HISTORY_KEY).filter((entry) => entry.userKey === this.#userKey);
+    const labels = ["History…", ...this.#entries.map(formatLabel)];
     this.#select.replaceChildren(...labels.map((label) => new Option(label)));
-    this.#select.disabled = this.#entries.length === 0;
+    this.#select.disabled = this.#clearButton.hidden = this.#entries.length === 0;
   }
 };
 function formatLabel({ query = "" }) {
@@ -868,6 +896,7 @@ function writeDrafts(storage, key, drafts) {
 
 // console/src/query-form.ts
 var QueryForm = class {
+  onTokenChange;
   #form = getElement("query-form", HTMLFormElement);
   #editor = new QueryEditor();
   #history = new QueryHistory((draft) => this.#replaceDraft(draft));
@@ -875,12 +904,15 @@ var QueryForm = class {
   #resetButton = getElement("reset-options", HTMLButtonElement);
   #tokenInput = getElement("token", HTMLInputElement);
   #exampleSelect = getElement("examples", HTMLSelectElement);
-  /** The text of the last example, which the history need not keep. */
-  #exampleQuery = "";
+  /** The text of the last example or of the previous user, which the history does not keep unless it is run. */
+  #transientQuery;
   constructor(onSubmit) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
-    this.#tokenInput.addEventListener("input", () => this.#loadExample(this.#readDraft().rule ?? ""));
+    this.#tokenInput.addEventListener("input", () => {
+      this.#loadExample(this.#readDraft().rule ?? "");
+      this.#applyToken();
+    });
     getElement("query", HTMLElement).addEventListener("input", () => this.#exampleSelect.value = "");
     for (const field of this.#fields) field.addEventListener("input", () => this.#handleChange());
     this.#resetButton.addEventListener("click", () => this.#writeDraft({ query: this.#readDraft().query }));
@@ -934,7 +966,7 @@ var QueryForm = class {
   /** Moves the user's own query to the history first. */
   #replaceDraft(draft, exampleTitle = "") {
     const previousDraft = this.#readDraft();
-    if (previousDraft.query && previousDraft.query !== this.#exampleQuery) this.#history.addEntry(previousDraft);
+    if (previousDraft.query && previousDraft.query !== this.#transientQuery) this.#history.addEntry(previousDraft);
     this.#exampleSelect.value = exampleTitle;
     this.#writeDraft(draft);
   }
@@ -953,7 +985,16 @@ var QueryForm = class {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
     if (!query) return;
     this.#replaceDraft({ ...this.#readDraft(), query, rule }, this.#exampleSelect.value);
-    this.#exampleQuery = query;
+    this.#transientQuery = query;
+  }
+  /** Must follow the replacement of a draft, which otherwise enters the next user's history. */
+  #applyToken() {
+    const userKey = findUserKey(this.getToken());
+    if (userKey !== this.#history.userKey) {
+      if (this.#history.userKey !== void 0) this.#transientQuery = this.#readDraft().query;
+      this.#history.changeUser(userKey);
+    }
+    this.onTokenChange?.(this.getToken());
   }
   /** A link only fills in the form: it never runs a query with the user's token. */
   #consumeFragment() {
@@ -964,6 +1005,7 @@ var QueryForm = class {
     const query = parameters.get("query");
     if (query) this.#replaceDraft({ query, rule: parameters.get("rule") ?? "" });
     else this.#loadExample();
+    this.#applyToken();
     getElement("run", HTMLButtonElement).focus();
   }
   #createRequest() {
@@ -1019,7 +1061,9 @@ var DetailLoader = class {
     const { signal } = this.#controller;
     const onRetry = (cause) => this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`;
     try {
-      this.#showDetail(await this.#fetchDetail(queryId, { signal, onRetry }));
+      const detail = await this.#fetchDetail(queryId, { signal, onRetry });
+      signal.throwIfAborted();
+      this.#showDetail(detail);
       this.#status.replaceChildren();
     } catch (error) {
       if (signal.aborted) return;
@@ -1287,6 +1331,7 @@ var QueryRun = class {
   #controller = new AbortController();
   #listener;
   #isCancelling = false;
+  #truncatedRows;
   constructor(client, request, listener) {
     this.request = request;
     this.#client = client;
@@ -1296,6 +1341,13 @@ var QueryRun = class {
   }
   get id() {
     return this.#stream.id;
+  }
+  /** The final rows, at most MAX_ROW_COUNT. */
+  get rows() {
+    return this.#truncatedRows ?? this.#stream.rows;
+  }
+  get preview() {
+    return this.#stream.preview ?? [];
   }
   get isCancellable() {
     return this.#listener !== void 0 && !this.#isCancelling;
@@ -1307,12 +1359,12 @@ var QueryRun = class {
       for await (const event of this.#stream) {
         if (event.type === "accepted" && this.#isCancelling) void this.#sendCancellation();
         if (!this.#listener) return { type: "withdrawn" };
-        this.#reportState("Running");
-        this.#listener.onEvent(event, this.#stream);
-        if (event.type === "row" && event.offset + 1 === MAX_ROW_COUNT) {
-          await this.cancelQuery();
-          return { type: "truncated" };
+        if (event.type === "row" && event.offset === MAX_ROW_COUNT) {
+          this.#truncatedRows = this.#stream.rows.toSpliced(event.rank, 1);
+          return { type: "truncated", status: await this.cancelQuery() };
         }
+        this.#reportState("Running");
+        this.#listener.onEvent(event);
         if (event.type === "row" && performance.now() > yieldAtMs) {
           await yieldToBrowser();
           yieldAtMs = performance.now() + MAX_TASK_DURATION_MS;
@@ -1327,10 +1379,10 @@ var QueryRun = class {
   }
   /** An accepted query ends as partial through its stream. */
   async cancelQuery() {
-    if (!this.isCancellable) return;
+    if (!this.isCancellable) return void 0;
     this.#isCancelling = true;
     this.#reportState("Cancelling");
-    await this.#sendCancellation();
+    return this.#sendCancellation();
   }
   /** Cancels the query without reporting its remaining events. */
   abandonQuery() {
@@ -1339,10 +1391,11 @@ var QueryRun = class {
   }
   async #sendCancellation() {
     try {
-      if (this.id) await this.#client.cancelQuery(this.id);
+      return this.id ? await this.#client.cancelQuery(this.id) : void 0;
     } catch (error) {
       this.#isCancelling = false;
       this.#listener?.onCancellationFailure(error);
+      return void 0;
     }
   }
   #handleRetry(cause) {
@@ -1403,7 +1456,9 @@ var ExportControls = class {
   setAnswer(answer) {
     this.#answer = answer;
     this.#controls.hidden = !answer;
-    if (!answer) this.#note.textContent = "";
+    if (answer) return;
+    this.#note.textContent = "";
+    URL.revokeObjectURL(this.#downloadUrl);
   }
   #getFormatName() {
     return this.#formatSelect.value;
@@ -1435,23 +1490,28 @@ function isFeedQuery(variables) {
   return ["post", "text", "authorName"].every((variable) => variables.includes(variable));
 }
 function groupPosts({ rows, provisionalRows }) {
-  const postsByIri = /* @__PURE__ */ new Map();
-  for (const row of rows) {
-    const post = postsByIri.get(row.post?.value) ?? {
+  const postsByKey = /* @__PURE__ */ new Map();
+  for (const [index, row] of rows.entries()) {
+    const key = row.post?.value ?? index;
+    const post = postsByKey.get(key) ?? {
       firstRow: row,
       hasFinalRow: false,
+      authorNames: /* @__PURE__ */ new Set(),
+      texts: /* @__PURE__ */ new Set(),
       likers: /* @__PURE__ */ new Set(),
       commentTextsById: /* @__PURE__ */ new Map()
     };
-    postsByIri.set(row.post?.value, post);
+    postsByKey.set(key, post);
     post.hasFinalRow ||= !provisionalRows.has(row);
+    if (row.authorName) post.authorNames.add(row.authorName.value);
+    if (row.text) post.texts.add(row.text.value);
     if (row.liker) post.likers.add(row.liker.value);
     if (row.commentText) post.commentTextsById.set((row.comment ?? row.commentText).value, row.commentText.value);
   }
-  return [...postsByIri.values()];
+  return [...postsByKey.values()];
 }
-function createPostElement({ firstRow, hasFinalRow, likers, commentTextsById }) {
-  const authorName = firstRow.authorName?.value ?? "";
+function createPostElement(post) {
+  const { firstRow, hasFinalRow, authorNames, texts, likers, commentTextsById } = post;
   const counts = {
     like: Number(firstRow.likeCount?.value ?? likers.size),
     comment: Number(firstRow.commentCount?.value ?? commentTextsById.size)
@@ -1459,17 +1519,17 @@ function createPostElement({ firstRow, hasFinalRow, likers, commentTextsById }) 
   const heading = createElement(
     "p",
     "inline-list",
-    createElement("b", "", createIsolatedText(authorName)),
+    ...[...authorNames].map((name) => createElement("b", "", createIsolatedText(name))),
     createLink(firstRow.post?.value ?? "", firstRow.created ? formatDate(firstRow.created.value) : "Post"),
     ...Object.entries(counts).filter(([, count]) => count > 0).map(([noun, count]) => createElement("span", "muted", formatCount(count, noun)))
   );
-  const text = createElement("p", "", createIsolatedText(firstRow.text?.value ?? ""));
+  const paragraphs = [...texts].map((text) => createElement("p", "", createIsolatedText(text)));
   const comments = [...commentTextsById.values()].slice(0, VISIBLE_COMMENT_COUNT).map((comment) => createElement("blockquote", "", createIsolatedText(comment)));
   return createElement(
     "article",
     hasFinalRow ? "post" : "post provisional",
-    createAvatar(authorName),
-    createElement("div", "stack", heading, text, ...comments)
+    createAvatar(firstRow.authorName?.value ?? ""),
+    createElement("div", "stack", heading, ...paragraphs, ...comments)
   );
 }
 function createAvatar(name) {
@@ -1549,19 +1609,19 @@ var ResultsView = class {
       this.#renderResults();
     });
   }
-  resetView() {
+  resetView(note) {
     this.#query = void 0;
     this.#state = "running";
     this.#visibleCount = PAGE_SIZE;
     this.#container.replaceChildren();
-    this.#note.textContent = "No rows received.";
+    this.#note.textContent = note;
     this.#tableOption.hidden = true;
     this.#moreButton.hidden = true;
     this.#exportControls.setAnswer(void 0);
   }
-  showEvent(event, stream) {
+  showEvent(event, run) {
     if (event.type === "accepted") {
-      this.#query = { stream, accepted: event, merger: new PreviewMerger(event.variables) };
+      this.#query = { run, accepted: event, merger: new PreviewMerger(event.variables) };
     }
     if (event.type === "row") this.#query?.merger.addFinalRow(event.bindings);
     if (event.type === "end") {
@@ -1580,13 +1640,16 @@ var ResultsView = class {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = void 0;
     if (!this.#query) return;
-    const { stream, accepted, merger } = this.#query;
-    this.#exportControls.setAnswer({ ...accepted, rows: stream.rows, isComplete: this.#state === "complete" });
+    const { run, accepted, merger } = this.#query;
+    const isComplete = this.#state === "complete";
     if (accepted.form === "ask") {
-      this.#note.textContent = stream.rows.length > 0 ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
+      const hasMatch = run.rows.length > 0;
+      this.#exportControls.setAnswer(hasMatch || isComplete ? { ...accepted, rows: run.rows, isComplete } : void 0);
+      this.#note.textContent = hasMatch ? "The answer is true." : NO_MATCH_TEXTS[this.#state];
       return;
     }
-    const merged = merger.mergeRows(stream.rows, this.#state === "running" ? stream.preview ?? [] : []);
+    const merged = merger.mergeRows(run.rows, this.#state === "running" ? run.preview : []);
+    this.#exportControls.setAnswer({ ...accepted, rows: merged.rows, isComplete });
     const isFeed = isFeedQuery(accepted.variables);
     const postCount = isFeed && !this.#tableCheckbox.checked ? this.#renderFeed(merged) : void 0;
     if (postCount === void 0) this.#renderTable(accepted.variables, merged);
@@ -1716,6 +1779,9 @@ var TraversalView = class {
   #latestSample = { elapsedMs: 0, counts: {} };
   constructor(onSelectReason) {
     this.#onSelectReason = onSelectReason;
+    this.showIdle();
+  }
+  showIdle() {
     this.resetView();
     this.#setLabel(createBadge("neutral", "Idle"));
   }
@@ -1745,13 +1811,17 @@ var TraversalView = class {
     this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", state));
   }
   /** Labels a stream that stopped without an `end` event. */
-  showInterruption(cause) {
-    this.#renderStatistics({ ...this.#latestSample, elapsedMs: performance.now() - this.#startMs });
-    if (cause === "truncated") {
+  showInterruption(outcome) {
+    const sample = { ...this.#latestSample, elapsedMs: performance.now() - this.#startMs };
+    this.#renderStatistics(sample);
+    if (outcome.type === "truncated") {
+      if (outcome.status) {
+        this.#addSample({ ...sample, counts: { ...sample.counts, read: outcome.status.documentsRead } });
+      }
       this.#setLabel(createBadge("warning", "Truncated"));
       this.#explanation.textContent = `The console cancels a query after ${formatCount(MAX_ROW_COUNT, "row")}. Add a LIMIT, or run it with “ltq query”.`;
     } else {
-      this.#setLabel(cause === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
+      this.#setLabel(outcome.type === "failed" ? createBadge("danger", "Failed") : createBadge("neutral", "Cancelled"));
     }
   }
   /** The label is a live region: a screen reader announces every replacement. */
@@ -1774,9 +1844,10 @@ var TraversalView = class {
     );
   }
   /** Returns the label and its summary. Documents that a satisfied LIMIT or ASK did not need are no loss. */
-  #describeEnd({ status, reasons }) {
+  #describeEnd({ status, counts, reasons }) {
     if (status === "complete") {
-      return [createBadge("success", "Complete"), "No reachable document failed or was skipped."];
+      const summary = (counts.failed ?? 0) + (counts.skipped ?? 0) > 0 ? "Only speculative documents failed or were skipped. The answer does not need them." : "No reachable document failed or was skipped.";
+      return [createBadge("success", "Complete"), summary];
     }
     if (!isLimitOnlyReason(reasons)) return [createBadge("warning", "Partial"), "Documents failed or were skipped:"];
     const label = createBadge("success", this.#isAsk ? "Match found" : "Limit reached");
@@ -1809,7 +1880,6 @@ function isLimitOnlyReason(reasons) {
 
 // console/src/query-runner.ts
 var QueryRunner = class {
-  #client;
   #form;
   #cancelButton = getElement("cancel", HTMLButtonElement);
   #errorContainer = getElement("query-error", HTMLElement);
@@ -1822,20 +1892,36 @@ var QueryRunner = class {
     (manifest) => this.#manifest.setEntries(manifest.documents)
   );
   #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
+  #client;
   #run;
   constructor(client, form2) {
     this.#client = client;
     this.#form = form2;
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
   }
+  /** Cancels the previous user's query, with that user's client, and removes all that the page shows of it. */
+  changeUser(client) {
+    this.#client = client;
+    const run = this.#run;
+    this.#run = void 0;
+    run?.abandonQuery();
+    if (run?.id) this.#errorContainer.replaceChildren();
+    this.#cancelButton.disabled = true;
+    this.#results.resetView("Run a query to see its rows as they are found.");
+    this.#traversal.showIdle();
+    this.#manifest.resetView();
+    this.#manifestLoader.showPlaceholder("Run a query to see the documents that it reaches.");
+    showPlan(void 0);
+    this.#planLoader.showPlaceholder("Run a query to see its plan.");
+  }
   async runQuery(request) {
     if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
     this.#run?.abandonQuery();
     this.#resetViews(this.#run?.request.query === request.query);
     const run = new QueryRun(this.#client, request, {
-      onEvent: (event, stream) => {
+      onEvent: (event) => {
         this.#traversal.showEvent(event);
-        this.#results.showEvent(event, stream);
+        this.#results.showEvent(event, run);
         if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
       },
@@ -1852,7 +1938,7 @@ var QueryRunner = class {
   }
   #resetViews(isRerun) {
     this.#errorContainer.replaceChildren();
-    this.#results.resetView();
+    this.#results.resetView("No rows received.");
     this.#traversal.resetView();
     this.#showState("Running");
     if (!isRerun) this.#manifest.resetView();
@@ -1870,7 +1956,7 @@ var QueryRunner = class {
     this.#cancelButton.disabled = true;
     if (outcome.type !== "ended") {
       this.#results.showInterruption();
-      this.#traversal.showInterruption(outcome.type);
+      this.#traversal.showInterruption(outcome);
     }
     if (outcome.type === "failed") {
       this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());
@@ -1920,11 +2006,32 @@ function initializeTabs(id, onSelect) {
   });
 }
 
+// console/src/user-session.ts
+var UserSession = class {
+  client;
+  #token;
+  constructor(server2, token) {
+    this.#token = token;
+    this.client = new LtqClient({ servers: [server2], getToken: () => this.#token });
+  }
+  /** Returns false, and keeps the previous token, if `token` is another user's. */
+  renewToken(token) {
+    if (findUserKey(token) !== findUserKey(this.#token)) return false;
+    this.#token = token;
+    return true;
+  }
+};
+
 // console/src/main.ts
 var server = new URL(".", location.href).href;
-var getToken = () => form.getToken();
 var form = new QueryForm((request) => void runner.runQuery(request));
-var runner = new QueryRunner(new LtqClient({ servers: [server], getToken }), form);
-var clusterView = new ClusterView(server, getToken);
+var session = new UserSession(server, form.getToken());
+var runner = new QueryRunner(session.client, form);
+form.onTokenChange = (token) => {
+  if (session.renewToken(token)) return;
+  session = new UserSession(server, token);
+  runner.changeUser(session.client);
+};
+var clusterView = new ClusterView(server, () => form.getToken());
 initializeTabs("page-tabs", (tabId) => clusterView.setPolling(tabId === "cluster-tab"));
 initializeTabs("answer-tabs");
