@@ -25,9 +25,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -40,12 +39,9 @@ public final class PodHttpClient implements AutoCloseable {
     /** Idle connections are closed to keep this fraction of the limit spare for the small origins of all loops. */
     private static final int SPARE_FRACTION_DIVISOR = 64;
 
-    /**
-     * Bounds the bodies that expand at once. Given the common pool itself, or no executor, a {@link CompletableFuture}
-     * starts one thread per task on a machine with at most two cores.
-     */
-    @SuppressWarnings("UnnecessaryMethodReference")
-    private static final Executor DECODERS = ForkJoinPool.commonPool()::execute;
+    /** Bounds the bodies that expand at once. The common pool's threads may all be waiting for embedded queries. */
+    private static final Executor DECODERS =
+            Executors.newWorkStealingPool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
 
     final EventLoop eventLoop;
     final DecoderQueue decoderQueue;
