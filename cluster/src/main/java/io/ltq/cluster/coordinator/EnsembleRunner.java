@@ -3,10 +3,13 @@ package io.ltq.cluster.coordinator;
 import io.ltq.cluster.ClusterTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -85,9 +88,9 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             @Override
             public synchronized void startLeaderElection() {
                 if (!voting) {
-                    statusEndpoint.startServing(() -> readStatus(this));
+                    statusEndpoint.startServing(() -> readStatus(this, getZkDb(), voting));
                     startListener.run();
-                    waitUntilVotingIsSafe(readStatus(this));
+                    waitUntilVotingIsSafe(Objects.requireNonNull(readStatus(this, getZkDb(), false)));
                     voting = true;
                 }
                 super.startLeaderElection();
@@ -95,9 +98,20 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
         };
     }
 
-    private ReplicaStatus readStatus(QuorumPeer peer) {
+    /**
+     * Returns null while {@code peer} replaces its database by the leader's. {@link QuorumPeer#getLastLoggedZxid} would
+     * then load the old files into the new database.
+     */
+    static @Nullable ReplicaStatus readStatus(QuorumPeer peer, ZKDatabase database, boolean voting) {
+        BooleanSupplier isStable =
+                () -> database.isInitialized() && peer.getZabState() != QuorumPeer.ZabState.SYNCHRONIZATION;
+        if (!isStable.getAsBoolean()) {
+            return null;
+        }
         try {
-            return new ReplicaStatus(peer.getCurrentEpoch(), peer.getLastLoggedZxid(), voting);
+            ReplicaStatus status =
+                    new ReplicaStatus(peer.getCurrentEpoch(), database.getDataTreeLastProcessedZxid(), voting);
+            return isStable.getAsBoolean() ? status : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -41,24 +42,28 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
         serverSocket.bind(new InetSocketAddress(address.host(), address.getStatusPort()));
     }
 
-    void startServing(Supplier<ReplicaStatus> statusSupplier) {
+    /** While {@code statusSupplier} returns null, connections are closed without an answer. */
+    void startServing(Supplier<@Nullable ReplicaStatus> statusSupplier) {
         Thread thread = new Thread(() -> acceptConnections(statusSupplier), "ltq-coordinator-status");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private void acceptConnections(Supplier<ReplicaStatus> statusSupplier) {
+    private void acceptConnections(Supplier<@Nullable ReplicaStatus> statusSupplier) {
         while (!serverSocket.isClosed()) {
             try (Socket socket = serverSocket.accept()) {
                 socket.setSoTimeout((int) ClusterTimes.SILENCE_TIMEOUT.toMillis());
                 ReplicaStatus status = statusSupplier.get();
+                if (status == null) {
+                    continue;
+                }
                 DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
                 output.writeInt(FORMAT_VERSION);
                 output.writeLong(status.epoch());
                 output.writeLong(status.zxid());
                 output.writeBoolean(status.voting());
                 output.flush();
-            } catch (IOException e) {
+            } catch (IOException | UncheckedIOException e) {
                 LOG.debug("Cannot serve a status request", e);
             }
         }

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.LongVersion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BookieConnectionTest extends LogClusterTestBase {
     @Test
@@ -34,8 +36,9 @@ class BookieConnectionTest extends LogClusterTestBase {
                 .containsExactlyElementsOf(RECORDS);
     }
 
-    @Test
-    void doesNotMistakeEmptyBookieForEarlierBookieOnItsPort() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {LogCluster.HOST, "localhost"})
+    void doesNotMistakeEmptyBookieForEarlierBookieOnItsPort(String earlierHost) throws IOException {
         cluster.setCopyCount(1);
         cluster.startNodes("earlier");
         String queryId = cluster.writeLog("earlier", RECORDS).queryId();
@@ -47,12 +50,7 @@ class BookieConnectionTest extends LogClusterTestBase {
         try (BookieRegistry registry = new BookieRegistry(cluster.getMetadata())) {
             String diskId = openLedger.getEnsembleAt(0).get(0).getId();
             registry.registerNode(new Registration(
-                    "earlier",
-                    0,
-                    diskId,
-                    LogCluster.HOST,
-                    cluster.getFirstPort("empty"),
-                    Registration.State.LOW_SPACE));
+                    "earlier", 0, diskId, earlierHost, cluster.getFirstPort("empty"), Registration.State.LOW_SPACE));
         }
 
         assertFailure(startClient("reader", null).readRecords(queryId), ErrorCode.UNAVAILABLE);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.Registration;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -17,7 +19,8 @@ import org.apache.bookkeeper.proto.ClientConnectionPeer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's side of the handshake: it disconnects unless the registry lists the bookie, and no other, at its address.
+ * The client's side of the handshake: it disconnects unless the registry lists the bookie, and no other, at the
+ * host and port that it connected to. A cached DNS answer can lead to another node.
  *
  * <p>BookKeeper's requests do not name the bookie that they are for. A client with an outdated registry could otherwise
  * take the empty successor of a bookie for the bookie itself, and so miss entries or bypass a fence. Instantiated by
@@ -55,7 +58,7 @@ public final class ClientHandshake implements ClientAuthProvider.Factory {
             @Override
             public void process(AuthToken reply, AuthCallbacks.GenericCallback<AuthToken> request) {
                 String bookieId = new String(reply.getData(), UTF_8);
-                if (isOnlyBookieAtItsAddress(bookieId)) {
+                if (isOnlyBookieAt((InetSocketAddress) connection.getRemoteAddr(), bookieId)) {
                     completion.operationComplete(BKException.Code.OK, null);
                 } else {
                     connection.disconnect();
@@ -64,12 +67,14 @@ public final class ClientHandshake implements ClientAuthProvider.Factory {
         };
     }
 
-    private boolean isOnlyBookieAtItsAddress(String bookieId) {
+    private boolean isOnlyBookieAt(InetSocketAddress address, String bookieId) {
         return requireNonNull(registry).getRegistrations().stream()
-                .collect(Collectors.groupingBy(
-                        node -> node.host() + ":" + node.port(),
-                        Collectors.mapping(Registration::diskId, Collectors.toSet())))
-                .containsValue(Set.of(bookieId));
+                .filter(node -> node.port() == address.getPort())
+                .filter(node -> node.host().equalsIgnoreCase(address.getHostString())
+                        || address.getAddress().equals(NetUtil.createInetAddressFromIpAddressString(node.host())))
+                .map(Registration::diskId)
+                .collect(Collectors.toSet())
+                .equals(Set.of(bookieId));
     }
 
     @Override
