@@ -17,6 +17,12 @@ public sealed interface PodCredential {
     /** The request header that carries, as JSON, the credential to which an anonymous query belongs. */
     String HEADER_NAME = "Ltq-Pod-Credential";
 
+    /** Above what common servers accept in a header. */
+    int MAX_TOKEN_LENGTH = 64 << 10;
+
+    /** Applies to a key as JSON, and to each field of client credentials. A private RSA key of 8,192 bits has 6,400. */
+    int MAX_FIELD_LENGTH = 16 << 10;
+
     /** A replayable token, sent to the configured bearer origins only. */
     record Bearer(String token) implements PodCredential {
         public Bearer {
@@ -34,6 +40,7 @@ public sealed interface PodCredential {
         public Dpop {
             requireToken(token);
             requireField(privateJwk, "privateJwk");
+            requireLength(Json.encodeValue(privateJwk).length, MAX_FIELD_LENGTH, "privateJwk");
         }
 
         @Override
@@ -45,9 +52,9 @@ public sealed interface PodCredential {
     /** OAuth client credentials that the engine exchanges at {@code issuer} for DPoP-bound tokens. */
     record ClientCredentials(String issuer, String clientId, String clientSecret) implements PodCredential {
         public ClientCredentials {
-            requireField(issuer, "issuer");
-            requireField(clientId, "clientId");
-            requireField(clientSecret, "clientSecret");
+            requireText(issuer, MAX_FIELD_LENGTH, "issuer");
+            requireText(clientId, MAX_FIELD_LENGTH, "clientId");
+            requireText(clientSecret, MAX_FIELD_LENGTH, "clientSecret");
         }
 
         @Override
@@ -65,9 +72,22 @@ public sealed interface PodCredential {
         }
     }
 
+    private static void requireText(String text, int maxLength, String name) {
+        requireField(text, name);
+        requireLength(text.length(), maxLength, name);
+    }
+
+    private static void requireLength(int length, int maxLength, String name) {
+        if (length > maxLength) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST,
+                    "podCredential." + name + " must have at most " + maxLength + " characters, got " + length);
+        }
+    }
+
     /** The token becomes a header value, so it must not be able to end that header. */
     private static void requireToken(String token) {
-        requireField(token, "token");
+        requireText(token, MAX_TOKEN_LENGTH, "token");
         if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character <= '~')) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "podCredential.token must consist of visible ASCII characters");

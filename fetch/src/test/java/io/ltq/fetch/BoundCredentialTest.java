@@ -94,6 +94,17 @@ class BoundCredentialTest extends LoopbackFixture {
     }
 
     @Test
+    void omitsOptionalMembersOfTheKeyFromProofs() throws JOSEException {
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        ECKey key = new ECKeyGenerator(Curve.P_256).keyID("k".repeat(1000)).generate();
+
+        fetchDocument(pod.getOrigin() + "/a/doc", new PodCredential.Dpop("token", key.toJSONObject()));
+
+        assertThat(parseProof(pod.calls.get(0)).getHeader().getJWK().toJSONObject())
+                .containsOnlyKeys("kty", "crv", "x", "y");
+    }
+
+    @Test
     void rejectsKeyWithoutPrivatePart() throws JOSEException {
         TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
         PodCredential credential = new PodCredential.Dpop(

@@ -73,8 +73,8 @@ final class ApiLayer {
         Membership membership = engineLayer.membership;
         server = resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         forwarder = new Forwarder(server.getVertx(), membership, config.api().certificates());
-        keys = resources.addResource(
-                new KeyRegistry(config.keyDirectory(), config.retention(), membership, forwarder, time));
+        keys = resources.addResource(new KeyRegistry(
+                config.keyDirectory(), config.retention(), membership, forwarder, logStore::selectStoredIds, time));
         readiness = new Readiness(membership, logWritable, keys::hasCaughtUp);
         admission = resources.addResource(
                 new AdmissionController(engineLayer.createLoadSources(), config.targetUtilization(), config.machine()));

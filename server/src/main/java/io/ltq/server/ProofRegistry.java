@@ -24,6 +24,7 @@ final class ProofRegistry {
     CompletableFuture<Void> spendProof(ProofVerifier.Proof proof) {
         return keys.recordFirstUse(
                         UUID.nameUUIDFromBytes(proof.hash().getBytes(UTF_8)),
+                        proof.user(),
                         proof.maxAge(),
                         KeyRegistry.MAX_PROPOSAL_AGE)
                 .thenAccept(isFirstUse -> {

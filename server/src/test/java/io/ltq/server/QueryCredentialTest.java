@@ -1,8 +1,10 @@
 package io.ltq.server;
 
 import static io.ltq.server.ApiClient.selectValues;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -13,13 +15,20 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
 import io.ltq.api.client.LtqClient;
+import io.ltq.engine.record.QueryHeader;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.TestCluster.TestNode;
+import io.ltq.server.auth.Identity;
 import java.net.URI;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a query's credential guards its results and is renewed. */
 class QueryCredentialTest {
@@ -58,8 +67,10 @@ class QueryCredentialTest {
     @Test
     void bindsAnAnonymousQueryToThePrivateKeyAcrossTokensAndATakeover() throws JOSEException {
         ECKey key = new ECKeyGenerator(Curve.P_256).generate();
-        OpenStream stream =
-                executor.client().withToken(null).startHeldQuery(new PodCredential.Dpop("first", key.toJSONObject()));
+        String firstToken = cluster.issuer.mintToken("alice");
+        OpenStream stream = executor.client()
+                .withToken(null)
+                .startHeldQuery(new PodCredential.Dpop(firstToken, key.toJSONObject()));
         cluster.members.remove(executor.member());
         Map<String, Object> samePublicKey = key.toJSONObject();
         samePublicKey.put("d", new ECKeyGenerator(Curve.P_256).generate().getD().toString());
@@ -69,10 +80,13 @@ class QueryCredentialTest {
                 .get(
                         stream.path(),
                         PodCredential.HEADER_NAME,
-                        formatJson(new PodCredential.Dpop("first", samePublicKey)))
+                        formatJson(new PodCredential.Dpop(firstToken, samePublicKey)))
                 .assertProblem(ErrorCode.QUERY_NOT_FOUND, "podCredential");
         anonymousClient
-                .resumeQuery(stream.getQueryId(), 3, new PodCredential.Dpop("second", key.toJSONObject()))
+                .resumeQuery(
+                        stream.getQueryId(),
+                        3,
+                        new PodCredential.Dpop(cluster.issuer.mintToken("alice"), key.toJSONObject()))
                 .close();
         assertThat(cluster.getClaimCount(stream.getQueryId())).isOne();
     }
@@ -120,6 +134,80 @@ class QueryCredentialTest {
         assertThat(cluster.pods.updatedCredentials).isEmpty();
         renewed.resumeQuery(executor.client().startHeldQuery(null).path()).awaitEvent("accepted");
         assertThat(cluster.pods.updatedCredentials).containsExactly(new PodCredential.Bearer(freshToken));
+    }
+
+    @ParameterizedTest(name = "isOpaque={0}")
+    @ValueSource(booleans = {false, true})
+    void separatesUsersWhoseTokensShareAKey(boolean isOpaque) {
+        Map<String, Object> key = FakeIssuer.generateKey().toJSONObject();
+        PodCredential alice = new PodCredential.Dpop(isOpaque ? "alice" : cluster.issuer.mintToken("alice"), key);
+        PodCredential bob = new PodCredential.Dpop(isOpaque ? "bob" : cluster.issuer.mintToken("bob"), key);
+        ApiClient client = executor.client().withToken(null);
+
+        String path = client.runQuery(selectValues("3").setPodCredential(alice)).getHeader("Location");
+
+        client.get(path + "/rows", PodCredential.HEADER_NAME, formatJson(bob))
+                .assertProblem(ErrorCode.QUERY_NOT_FOUND, "podCredential");
+        assertThat(client.get(path + "/rows", PodCredential.HEADER_NAME, formatJson(alice))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void recognizesTheOwnerThatVersion020LoggedForAKey() {
+        String loggedOwner = "credential " + Hashing.sha256().hashString("\"key secret null\"", UTF_8);
+
+        QueryHeader header = new QueryHeader(loggedOwner, selectValues("3").build(), true, null, 0, "");
+
+        for (String secret : List.of("secret", "other")) {
+            Identity identity = Identity.ANONYMOUS.bindTo(new PodCredential.Dpop("token", Map.of("d", secret)));
+            assertThat(header.isOwnedBy(identity.owner())).isEqualTo(secret.equals("secret"));
+        }
+    }
+
+    @ParameterizedTest(name = "isTakenOver={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsTheNewestToken(boolean isTakenOver) {
+        Instant now = Instant.now();
+        PodCredential current = createBearer(now, now.plusSeconds(3600));
+        PodCredential shortLivedSuccessor = createBearer(now.plusSeconds(1), now.plusSeconds(1800));
+        String path = executor.client().startHeldQuery(current).path();
+        LtqClient client = anonymousClient.withTokenSupplier(() -> cluster.issuer.mintToken("alice"));
+        String queryId = path.substring(path.lastIndexOf('/') + 1);
+        if (isTakenOver) {
+            cluster.members.remove(executor.member());
+            client.resumeQuery(queryId, 3, current).close();
+        }
+
+        for (PodCredential credential : List.of(
+                createBearer(now.minusSeconds(60), now.plusSeconds(7200)),
+                createBearer(null, now.plusSeconds(600)),
+                createBearer(now.plusSeconds(1), now.minusSeconds(1)),
+                new PodCredential.Withheld(),
+                shortLivedSuccessor)) {
+            client.resumeQuery(queryId, 3, credential).close();
+        }
+
+        assertThat(cluster.pods.updatedCredentials).containsExactly(shortLivedSuccessor);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            token        | {"type":"bearer","token":"%s"}
+            privateJwk   | {"type":"dpop","token":"token","privateJwk":{"kid":"%s"}}
+            clientSecret | {"type":"client_credentials","issuer":"https://id.invalid","clientId":"id","clientSecret":"%s"}
+            """)
+    void refusesOversizedCredentials(String fieldName, String template) {
+        String credential = template.formatted("x".repeat(PodCredential.MAX_TOKEN_LENGTH + 1));
+
+        executor.client()
+                .send("POST", "/v1/queries", "{\"query\": \"ASK {}\", \"podCredential\": " + credential + "}")
+                .assertProblem(ErrorCode.INVALID_REQUEST, "podCredential." + fieldName + " must have at most");
+    }
+
+    private PodCredential createBearer(Instant issuedAt, Instant expiresAt) {
+        return new PodCredential.Bearer(cluster.issuer.signClaims(claims ->
+                claims.issueTime(issuedAt == null ? null : Date.from(issuedAt)).expirationTime(Date.from(expiresAt))));
     }
 
     private static String formatResume(PodCredential credential) {

@@ -125,8 +125,8 @@ final class TestCluster implements AutoCloseable {
             Path keyDirectory = Files.createTempDirectory("ltq-keys");
             resources.<AutoCloseable>addResource(
                     () -> MoreFiles.deleteRecursively(keyDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
-            KeyRegistry keys =
-                    resources.addResource(new KeyRegistry(keyDirectory, RETENTION, membership, forwarder, clock));
+            KeyRegistry keys = resources.addResource(new KeyRegistry(
+                    keyDirectory, RETENTION, membership, forwarder, cluster.logStore()::selectStoredIds, clock));
             keyDirectories.put(self, keyDirectory);
             ProofRegistry proofs = new ProofRegistry(keys);
             Authenticator authenticator = new Authenticator(

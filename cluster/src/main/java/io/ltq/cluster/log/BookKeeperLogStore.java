@@ -36,6 +36,7 @@ import io.ltq.cluster.log.security.BookieSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -162,6 +163,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     public CompletableFuture<LogWriter> findWriter(String queryId) {
         return executors.submitRead(
                 () -> claims.findClaim(QueryId.parseId(queryId)).writer());
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> selectStoredIds(Set<String> queryIds) {
+        return executors.submitRead(() -> claims.selectStoredIds(queryIds));
     }
 
     /** Reads the records known to be durable, without disturbing the writer. The newest ones may be missing. */

@@ -7,9 +7,12 @@ import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.MetadataStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.CreateMode;
 
 /**
@@ -47,6 +50,16 @@ final class ClaimStore {
             throw LogFailures.createNotFound();
         }
         return stored.orElseGet(() -> new Claim(location, new LogWriter(owner.nodeId(), owner.incarnation(), 0)));
+    }
+
+    /** Returns those of {@code queryIds} whose first ledger exists or has claims. Ledgers are listed first, as claims outlast them. */
+    Set<String> selectStoredIds(Set<String> queryIds) {
+        Set<Long> ledgerIds = new HashSet<>(catalog.listLedgerIds());
+        store.listChildren(INDEX_ROOT).forEach(name -> ledgerIds.add(Long.valueOf(name)));
+        return queryIds.stream()
+                .filter(id -> QueryId.isWellFormed(id)
+                        && ledgerIds.contains(QueryId.parseId(id).location().ledgerId()))
+                .collect(Collectors.toSet());
     }
 
     /** Stores {@code claim} by compare-and-set; returns false if another claim has taken its generation. */

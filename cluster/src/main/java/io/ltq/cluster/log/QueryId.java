@@ -33,8 +33,12 @@ record QueryId(String text, LogLocation location) {
         return new QueryId(Base64.getUrlEncoder().encodeToString(bytes), location);
     }
 
+    static boolean isWellFormed(String text) {
+        return SYNTAX.matcher(text).matches();
+    }
+
     static QueryId parseId(String text) {
-        if (!SYNTAX.matcher(text).matches()) {
+        if (!isWellFormed(text)) {
             throw LogFailures.createNotFound();
         }
         ByteBuffer buffer = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));

@@ -3,6 +3,7 @@ package io.ltq.cluster.log;
 import io.ltq.engine.spi.QueryLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
@@ -34,6 +35,11 @@ public interface QueryLogStore {
     CompletableFuture<WritableLog> createLog();
 
     CompletableFuture<LogWriter> findWriter(String queryId);
+
+    /** Returns {@code queryIds} without those that are known to have no log. Its cost does not grow with their number. */
+    default CompletableFuture<Set<String>> selectStoredIds(Set<String> queryIds) {
+        return CompletableFuture.completedFuture(queryIds);
+    }
 
     /**
      * Stops {@code writer} from appending and reads all the records up to then. Unless the writer has closed this log,

@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
@@ -57,6 +58,30 @@ class RetentionTest extends LogClusterTestBase {
                 Duration.ofHours(1),
                 () -> cluster.getMetadata().listChildren("/claims").isEmpty());
         assertFailure(cluster.getNode("a").readRecords(longRunning.queryId()), ErrorCode.QUERY_NOT_FOUND);
+    }
+
+    @Test
+    void selectsTheIdOfATakenOverQueryUntilItsLogIsDeleted() {
+        WritableLog first = cluster.writeLog("a", RECORDS.subList(0, 1));
+        first.log().close();
+        Set<String> ids = Set.of(first.queryId(), "malformed");
+        assertThat(cluster.getNode("a").selectStoredIds(ids).join()).containsExactly(first.queryId());
+        cluster.advanceClockUntil(
+                Duration.ofSeconds(10),
+                () -> cluster.getMetadata().listChildren("/ledgers").size() > 1);
+        WritableLog second = cluster.claimLog("a", first.queryId());
+
+        String firstLedgerName =
+                String.valueOf(QueryId.parseId(first.queryId()).location().ledgerId());
+        cluster.advanceClockUntil(
+                Duration.ofHours(1),
+                () -> !cluster.getMetadata().listChildren("/ledgers").contains(firstLedgerName));
+        assertThat(cluster.getNode("a").selectStoredIds(ids).join()).containsExactly(first.queryId());
+
+        second.log().close();
+        cluster.advanceClockUntil(
+                Duration.ofHours(1),
+                () -> cluster.getNode("a").selectStoredIds(ids).join().isEmpty());
     }
 
     @Test

@@ -27,9 +27,15 @@ public record QueryHeader(
         request = request.withoutCredential();
     }
 
-    /** Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. */
+    /**
+     * Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. Version 0.2.0
+     * logged only the hash of a DPoP key, which the owner now continues with the hash of the token's user.
+     */
     public boolean isOwnedBy(@Nullable String owner) {
-        return Objects.equals(user, owner) || (user == null && hasPodCredential);
+        if (user == null) {
+            return owner == null || hasPodCredential;
+        }
+        return user.equals(owner) || (user.startsWith("credential ") && owner != null && owner.startsWith(user + " "));
     }
 
     /** Counts the characters of the parts whose size the user controls. */

@@ -32,6 +32,7 @@ public final class AccessToken {
     private final @Nullable ProofSigner signer;
     private final @Nullable String tokenHash;
     private final @Nullable SignedProof signedProof;
+    private final long expiryMillis;
 
     AccessToken(String token, @Nullable ProofSigner signer) {
         this.signer = signer;
@@ -41,6 +42,7 @@ public final class AccessToken {
                 ? null
                 : Base64URL.encode(Sha256.computeHash(token.getBytes(US_ASCII))).toString();
         signedProof = null;
+        expiryMillis = TokenClaims.parseToken(token).findExpiryMillis().orElse(Long.MAX_VALUE);
     }
 
     private AccessToken(AccessToken token, SignedProof signedProof) {
@@ -49,6 +51,12 @@ public final class AccessToken {
         bearerFields = token.bearerFields;
         tokenHash = token.tokenHash;
         this.signedProof = signedProof;
+        expiryMillis = token.expiryMillis;
+    }
+
+    /** Returns the epoch time from which pods refuse this token, or {@link Long#MAX_VALUE} if it states none. */
+    public long getExpiryMillis() {
+        return expiryMillis;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.ltq.fetch.credential;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
@@ -11,11 +12,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Prepares credentials, and keeps keys, nonces and issued tokens in memory between a user's queries. Thread-safe. */
 public final class CredentialRegistry {
-    private static final int MAX_CREDENTIAL_COUNT = 20_000;
+    private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+    /** Covers a parsed key and the objects around it. */
+    private static final int SOURCE_OVERHEAD_BYTES = 2048;
+
+    private record CachedSource(TokenSource source, int byteCount) {}
 
     private final IssuerHttpClient issuerClient;
     private final TimeSource timeSource;
-    private final Cache<CredentialScope, TokenSource> tokenSources;
+    private final Cache<CredentialScope, CachedSource> tokenSources;
     private final SigningPool signingPool;
 
     public CredentialRegistry(IssuerHttpClient issuerClient, TimeSource timeSource) {
@@ -23,7 +29,8 @@ public final class CredentialRegistry {
         this.timeSource = timeSource;
         signingPool = SigningPool.create(timeSource);
         tokenSources = Caffeine.newBuilder()
-                .maximumSize(MAX_CREDENTIAL_COUNT)
+                .maximumWeight(MAX_CACHE_BYTES)
+                .<CredentialScope, CachedSource>weigher((scope, cached) -> cached.byteCount())
                 .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .ticker(timeSource::getNanos)
                 .executor(Runnable::run)
@@ -61,7 +68,14 @@ public final class CredentialRegistry {
         }
         try {
             return new Credential(
-                    scope, null, tokenSources.get(scope, key -> createBoundSource(credential)), signingPool);
+                    scope,
+                    null,
+                    tokenSources
+                            .get(
+                                    scope,
+                                    key -> new CachedSource(createBoundSource(credential), estimateBytes(credential)))
+                            .source(),
+                    signingPool);
         } catch (LtqException e) {
             return new Credential(scope, null, () -> CompletableFuture.failedFuture(e), signingPool);
         }
@@ -70,6 +84,12 @@ public final class CredentialRegistry {
     /** Returns the time spent on signatures outside the event loops. */
     public long getSigningNanos() {
         return signingPool.getTotalNanos();
+    }
+
+    /** A secret is retained as text and as a header value. An issued token is charged at its limit. */
+    private static int estimateBytes(PodCredential credential) {
+        int issuedLength = credential instanceof PodCredential.ClientCredentials ? PodCredential.MAX_TOKEN_LENGTH : 0;
+        return SOURCE_OVERHEAD_BYTES + 2 * (Json.encodeValue(credential).length + issuedLength);
     }
 
     private TokenSource createBoundSource(PodCredential credential) {

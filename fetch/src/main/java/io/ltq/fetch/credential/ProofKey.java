@@ -14,7 +14,6 @@ import com.nimbusds.jose.crypto.impl.ECDSA;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -32,16 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class ProofKey {
     private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");
     private static final int MIN_RSA_BITS = 2048;
-    private static final int MAX_RSA_BITS = 8192;
 
     private final byte[] encodedHeader;
     private final UnaryOperator<byte[]> signingFunction;
     private final boolean isCheap;
 
-    private ProofKey(JWK key) throws JOSEException {
+    private ProofKey(JWK key) throws JOSEException, ParseException {
         JWSHeader header = new JWSHeader.Builder(selectAlgorithm(key))
                 .type(PROOF_TYPE)
-                .jwk(key.toPublicJWK())
+                .jwk(KeyLimits.removeOptionalMembers(key))
                 .build();
         encodedHeader = header.toBase64URL().toString().getBytes(US_ASCII);
         isCheap = header.getAlgorithm().equals(JWSAlgorithm.ES256);
@@ -95,10 +93,13 @@ final class ProofKey {
     }
 
     private static JWSAlgorithm selectAlgorithm(JWK key) throws JOSEException {
-        if (key.isPrivate() && key instanceof ECKey ecKey) {
+        if (!key.isPrivate() || !KeyLimits.isSupported(key)) {
+            throw createRejection();
+        }
+        if (key instanceof ECKey ecKey) {
             return ECDSA.resolveAlgorithm(ecKey.getCurve());
         }
-        if (!key.isPrivate() || !(key instanceof RSAKey) || key.size() < MIN_RSA_BITS || key.size() > MAX_RSA_BITS) {
+        if (key.size() < MIN_RSA_BITS) {
             throw createRejection();
         }
         return key.getAlgorithm() == null
@@ -139,6 +140,7 @@ final class ProofKey {
         return new LtqException(
                 ErrorCode.INVALID_REQUEST,
                 "podCredential.privateJwk must be a private EC key, or a private RSA key of " + MIN_RSA_BITS + " to "
-                        + MAX_RSA_BITS + " bits");
+                        + KeyLimits.MAX_RSA_BITS + " bits with an exponent of at most "
+                        + KeyLimits.MAX_RSA_EXPONENT_BITS + " bits");
     }
 }

@@ -47,6 +47,7 @@ public final class PodScheduler {
     private final PauseKeeper pauses;
     private final StragglerMonitor stragglers;
     private final RequestDispatcher dispatcher;
+    private final TokenRenewals renewals;
 
     public PodScheduler(
             SchedulerHost host,
@@ -69,7 +70,8 @@ public final class PodScheduler {
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses);
         pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
-        RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers);
+        renewals = new TokenRenewals(clock, outcomes);
+        RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers, renewals);
         PodExchange.Handlers handlers = new PodExchange.Handlers(
                 permits,
                 new WriteGate(host, permits, clock, counters, wheel, discovery, outcomes),
@@ -149,6 +151,7 @@ public final class PodScheduler {
                 duePods.clear();
             }
         }
+        renewals.releaseWaiters();
         demand.advanceTime(clock.getNanos());
         refresher.refreshDueDocuments();
         cache.evictResponses();

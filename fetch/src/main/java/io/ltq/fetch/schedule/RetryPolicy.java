@@ -39,25 +39,30 @@ final class RetryPolicy {
     private final WaiterOutcomes outcomes;
     private final PauseKeeper pauses;
     private final StragglerMonitor stragglers;
+    private final TokenRenewals renewals;
 
     RetryPolicy(
             RunningClock clock,
             FetchCounters counters,
             WaiterOutcomes outcomes,
             PauseKeeper pauses,
-            StragglerMonitor stragglers) {
+            StragglerMonitor stragglers,
+            TokenRenewals renewals) {
         this.clock = clock;
         this.counters = counters;
         this.outcomes = outcomes;
         this.pauses = pauses;
         this.stragglers = stragglers;
+        this.renewals = renewals;
     }
 
     /** If the {@code head} from {@code pod} asks for the request to be repeated, ends it, retries its waiters and returns true. */
     boolean tryRetryResponse(PodRequest request, Pod pod, List<HeaderField> sentFields, ResponseHead head) {
         int status = head.getStatus();
         boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
-        if (status == UNAUTHORIZED && (isChallenge || request.hasOutdatedCredential() || tryReplaceToken(request))) {
+        boolean isExpired = status < TOO_MANY_REQUESTS && renewals.isResponseToExpiredToken(request.token, head);
+        if ((status == UNAUTHORIZED || isExpired)
+                && (isChallenge || request.hasOutdatedCredential() || tryReplaceToken(request))) {
             retryWaiters(request, Reason.CREDENTIAL_REJECTED, status);
             return true;
         }
@@ -75,7 +80,10 @@ final class RetryPolicy {
                 return true;
             }
         }
-        return false;
+        if (isExpired) {
+            renewals.holdWaiters(request, requireNonNull(request.token), head);
+        }
+        return isExpired;
     }
 
     void handleFailure(PodRequest request, Failure failure, boolean isAuthorized) {

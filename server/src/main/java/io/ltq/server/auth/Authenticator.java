@@ -126,7 +126,8 @@ public final class Authenticator {
         if (request.isForwarded()) {
             return CompletableFuture.completedFuture(identity);
         }
-        return CompletableFuture.supplyAsync(() -> proofs.verifyProof(request, token, keyThumbprint), workers)
+        return CompletableFuture.supplyAsync(
+                        () -> proofs.verifyProof(request, token, claims.user(), keyThumbprint), workers)
                 .thenCompose(cluster.proofSpender())
                 .thenApply(unused -> identity);
     }

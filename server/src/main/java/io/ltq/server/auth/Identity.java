@@ -3,6 +3,7 @@ package io.ltq.server.auth;
 import com.google.common.hash.Hashing;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
+import io.ltq.fetch.credential.TokenClaims;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ public record Identity(
         @Nullable String owner) {
     public static final Identity ANONYMOUS = new Identity(null, null);
 
+    private static final String CREDENTIAL_PREFIX = "credential ";
+
     public Identity(@Nullable String user, @Nullable PodCredential credential) {
         this(user, credential, user);
     }
@@ -27,10 +30,21 @@ public record Identity(
         if (owner != null || podCredential == null) {
             return this;
         }
+        if (!(podCredential instanceof PodCredential.Dpop dpop)) {
+            return new Identity(null, null, CREDENTIAL_PREFIX + hashValue(podCredential));
+        }
         // A key outlasts its tokens. Its public part would not do, because every pod has seen it.
-        Object secret = podCredential instanceof PodCredential.Dpop dpop
-                ? "key " + dpop.privateJwk().get("d") + " " + dpop.privateJwk().get("p")
-                : podCredential;
-        return new Identity(null, null, "credential " + Hashing.sha256().hashBytes(Json.encodeValue(secret)));
+        String keyHash = hashValue(
+                "key " + dpop.privateJwk().get("d") + " " + dpop.privateJwk().get("p"));
+        // A backend may bind the tokens of all its users to one key.
+        Object tokenUser = TokenClaims.parseToken(dpop.token()).findUser();
+        return new Identity(
+                null,
+                null,
+                CREDENTIAL_PREFIX + keyHash + " " + hashValue(tokenUser != null ? tokenUser : dpop.token()));
+    }
+
+    private static String hashValue(Object value) {
+        return Hashing.sha256().hashBytes(Json.encodeValue(value)).toString();
     }
 }

@@ -3,7 +3,6 @@ package io.ltq.server.auth;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.nimbusds.jose.jwk.JWKSet;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
@@ -13,7 +12,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.text.ParseException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,12 +27,14 @@ import org.slf4j.LoggerFactory;
  */
 final class IssuerKeys {
     private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
-    private static final int MAX_UNLISTED_ISSUER_COUNT = 1000;
+
+    /** The largest key set takes about 128 KiB, so the sets take at most a 32nd of the heap. */
+    private static final long MAX_UNLISTED_ISSUER_COUNT = Runtime.getRuntime().maxMemory() / 32 / (128 << 10);
 
     private final WebLookups lookups;
     private final TimeSource time;
-    private final Map<String, RefreshingValue<JWKSet>> listedKeys = new ConcurrentHashMap<>();
-    private final Cache<String, RefreshingValue<JWKSet>> unlistedKeys =
+    private final Map<String, RefreshingValue<SigningKeys>> listedKeys = new ConcurrentHashMap<>();
+    private final Cache<String, RefreshingValue<SigningKeys>> unlistedKeys =
             Caffeine.newBuilder().maximumSize(MAX_UNLISTED_ISSUER_COUNT).build();
 
     /** Community Solid Server answers 400 to the h2c upgrade that this client attempts by default. */
@@ -49,18 +49,18 @@ final class IssuerKeys {
     }
 
     /** The download fails with {@code unavailable}. */
-    RefreshingValue<JWKSet> getListedKeys(String issuer) {
+    RefreshingValue<SigningKeys> getListedKeys(String issuer) {
         return listedKeys.computeIfAbsent(
                 issuer, unused -> new RefreshingValue<>(() -> downloadListedKeys(issuer), time));
     }
 
     /** The download fails as those of {@link WebLookups} do. */
-    RefreshingValue<JWKSet> getUnlistedKeys(String issuer) {
+    RefreshingValue<SigningKeys> getUnlistedKeys(String issuer) {
         return unlistedKeys.get(
                 issuer, unused -> new RefreshingValue<>(() -> downloadKeys(issuer, lookups::fetchJson), time));
     }
 
-    private CompletableFuture<JWKSet> downloadListedKeys(String issuer) {
+    private CompletableFuture<SigningKeys> downloadListedKeys(String issuer) {
         return downloadKeys(issuer, this::downloadText)
                 .orTimeout(IssuerHttpClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
@@ -70,12 +70,12 @@ final class IssuerKeys {
                 });
     }
 
-    private static CompletableFuture<JWKSet> downloadKeys(
+    private static CompletableFuture<SigningKeys> downloadKeys(
             String issuer, Function<String, CompletableFuture<String>> downloader) {
         return downloader
                 .apply(issuer + "/.well-known/openid-configuration")
                 .thenCompose(discoveryDocument -> downloader.apply(parseKeysUrl(issuer, discoveryDocument)))
-                .thenApply(IssuerKeys::parseKeys);
+                .thenApply(SigningKeys::parseKeySet);
     }
 
     private CompletableFuture<String> downloadText(String url) {
@@ -100,14 +100,6 @@ final class IssuerKeys {
             return url;
         } catch (JsonProcessingException exception) {
             throw Jwts.createRejection("the discovery document of issuer " + issuer + " is not JSON");
-        }
-    }
-
-    private static JWKSet parseKeys(String json) {
-        try {
-            return JWKSet.parse(json);
-        } catch (ParseException exception) {
-            throw Jwts.createRejection("the jwks_uri of the token's issuer does not return a JWK set");
         }
     }
 }

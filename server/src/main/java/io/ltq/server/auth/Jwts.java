@@ -25,7 +25,7 @@ final class Jwts {
     /** Parses {@code text} without checking its signature. {@code name} says in a rejection what it is. */
     static <T> T parseJwt(String text, String name, Reader<T> reader) {
         try {
-            SignedJWT jwt = SignedJWT.parse(text);
+            SignedJWT jwt = parseStructure(text);
             JWSAlgorithm algorithm = jwt.getHeader().getAlgorithm();
             if (!JWSAlgorithm.Family.RSA.contains(algorithm) && !JWSAlgorithm.Family.EC.contains(algorithm)) {
                 throw createRejection(name + " must be signed with RSA or ECDSA");
@@ -34,6 +34,17 @@ final class Jwts {
         } catch (ParseException exception) {
             // The parser's message may quote the token.
             throw createRejection(name + " is not a well-formed signed JWT");
+        }
+    }
+
+    /** The library throws unchecked exceptions for some malformed parts, such as the header {@code null}. */
+    private static SignedJWT parseStructure(String text) throws ParseException {
+        try {
+            SignedJWT jwt = SignedJWT.parse(text);
+            jwt.getJWTClaimsSet();
+            return jwt;
+        } catch (RuntimeException exception) {
+            throw new ParseException(exception.getClass().getName(), 0);
         }
     }
 

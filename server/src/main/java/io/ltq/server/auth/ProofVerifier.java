@@ -12,6 +12,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.LtqException;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.credential.KeyLimits;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.text.ParseException;
 import java.time.Duration;
@@ -34,8 +35,8 @@ public final class ProofVerifier {
     private static final JOSEObjectType PROOF_TYPE = new JOSEObjectType("dpop+jwt");
     private static final int MIN_RSA_BITS = 2048;
 
-    /** A verified proof, which {@code hash} identifies and which was signed at most {@code maxAge} ago. */
-    public record Proof(String hash, Duration maxAge) {}
+    /** A verified proof, which {@code hash} identifies and which {@code user} signed at most {@code maxAge} ago. */
+    public record Proof(String hash, String user, Duration maxAge) {}
 
     private final List<String> baseUrls;
     private final TimeSource time;
@@ -47,7 +48,7 @@ public final class ProofVerifier {
     }
 
     /** Returns the proof of {@code request}, or throws {@code invalid_token}. */
-    Proof verifyProof(AuthRequest request, String token, String keyThumbprint) {
+    Proof verifyProof(AuthRequest request, String token, String user, String keyThumbprint) {
         if (request.proofs().size() != 1) {
             throw createRejection(
                     "must be in one DPoP header, got " + request.proofs().size());
@@ -69,6 +70,7 @@ public final class ProofVerifier {
                     .toString();
             return new Proof(
                     hash,
+                    user,
                     Duration.ofMillis(time.getEpochMillis()
                             - claims.getIssueTime().toInstant().toEpochMilli()));
         });
@@ -125,6 +127,10 @@ public final class ProofVerifier {
         }
         if (key instanceof RSAKey && key.size() < MIN_RSA_BITS) {
             throw createRejection("has an RSA key of fewer than " + MIN_RSA_BITS + " bits");
+        }
+        if (!KeyLimits.isSupported(key)) {
+            throw createRejection("must have an EC key, or an RSA key of at most " + KeyLimits.MAX_RSA_BITS
+                    + " bits with an exponent of at most " + KeyLimits.MAX_RSA_EXPONENT_BITS + " bits");
         }
         if (!Jwts.isSignedWith(proof, key)) {
             throw createRejection("has a signature that does not match its jwk");

@@ -12,17 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value from the web on which sign-in depends, such as an issuer's keys. Thread-safe; no method blocks.
  *
- * <p>Invariant: a value is used only within 5 minutes of its download, or within 30 s of finding its source
- * unavailable. A value in use is downloaded again in the background, so only the first call after a pause waits.
+ * <p>Invariant: a value is used only within 5 minutes of the start of its download. A value in use is downloaded again
+ * in the background every minute, so it outlasts an outage of 4 minutes, and only the first call after a pause waits.
  *
  * <p>Downloads are coalesced and spaced, so forged tokens cannot flood the source. A download that comes too soon is
  * delayed and not refused, so those tokens cannot make a rotated key fail either.
  */
 final class RefreshingValue<T> {
     private static final Duration MIN_DOWNLOAD_INTERVAL = Duration.ofMillis(500);
-    private static final Duration REFRESH_AGE = Duration.ofMinutes(4);
+    private static final Duration REFRESH_AGE = Duration.ofMinutes(1);
     private static final Duration MAX_AGE = Duration.ofMinutes(5);
-    private static final Duration OUTAGE_EXTENSION = Duration.ofSeconds(30);
 
     private final Supplier<CompletableFuture<T>> downloader;
     private final TimeSource time;
@@ -43,7 +42,7 @@ final class RefreshingValue<T> {
         long nowNanos = time.getNanos();
         T known = value;
         if (known == null || nowNanos - expiresAtNanos >= 0) {
-            return refreshValue().exceptionallyCompose(this::getValueDuringOutage);
+            return refreshValue();
         }
         if (nowNanos - refreshAtNanos >= 0) {
             refreshValue();
@@ -60,25 +59,18 @@ final class RefreshingValue<T> {
             download = CompletableFuture.supplyAsync(
                             downloader, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS))
                     .thenCompose(started -> started)
-                    .whenComplete(this::recordDownload);
+                    .whenComplete((downloaded, failure) -> recordDownload(downloaded, failure, nowNanos));
         }
         return download;
     }
 
-    private synchronized CompletableFuture<T> getValueDuringOutage(Throwable failure) {
-        return value == null ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(value);
-    }
-
-    private synchronized void recordDownload(@Nullable T downloaded, @Nullable Throwable failure) {
-        long nowNanos = time.getNanos();
+    private synchronized void recordDownload(@Nullable T downloaded, @Nullable Throwable failure, long startNanos) {
         if (failure == null) {
             value = downloaded;
-            refreshAtNanos = nowNanos + REFRESH_AGE.toNanos();
-            expiresAtNanos = nowNanos + MAX_AGE.toNanos();
+            refreshAtNanos = startNanos + REFRESH_AGE.toNanos();
+            expiresAtNanos = startNanos + MAX_AGE.toNanos();
         } else if (failure.getCause() instanceof LtqException cause && cause.getCode() == ErrorCode.INVALID_TOKEN) {
             value = null;
-        } else if (nowNanos + OUTAGE_EXTENSION.toNanos() - expiresAtNanos > 0) {
-            expiresAtNanos = nowNanos + OUTAGE_EXTENSION.toNanos();
         }
     }
 }

@@ -2,9 +2,6 @@ package io.ltq.server.auth;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.nimbusds.jose.jwk.JWKMatcher;
-import com.nimbusds.jose.jwk.JWKSelector;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.ltq.api.LtqException;
@@ -12,14 +9,11 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import java.lang.ref.WeakReference;
 import java.text.ParseException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +28,8 @@ final class TokenVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
     private static final long MAX_CACHED_CHARACTERS = 16 << 20;
 
-    /** Also bounds how long a profile's last version is used while its pod is down. */
-    private static final Duration PROFILE_RETENTION = Duration.ofHours(1);
-
-    private static final int MAX_PROFILE_COUNT = 20_000;
+    private static final long MAX_CONSENT_BYTES = Runtime.getRuntime().maxMemory() / 128;
+    private static final int CONSENT_OVERHEAD_BYTES = 400;
     private static final int MAX_CLAIM_LENGTH = 2048;
 
     /**
@@ -55,7 +47,10 @@ final class TokenVerifier {
             Instant expiresAt) {}
 
     /** The reference to the key set that had the signing key is weak, so that tokens keep no old sets in memory. */
-    private record SignedClaims(Claims claims, WeakReference<JWKSet> keys) {}
+    private record SignedClaims(Claims claims, WeakReference<SigningKeys> keys) {}
+
+    /** The statement of a profile that {@code issuer} may sign tokens for {@code webId}. */
+    private record Consent(String webId, String issuer) {}
 
     private final AuthConfig config;
     private final WebLookups lookups;
@@ -63,7 +58,7 @@ final class TokenVerifier {
     private final TimeSource time;
     private final IssuerKeys issuerKeys;
     private final Cache<String, SignedClaims> signedTokens;
-    private final Cache<String, RefreshingValue<Set<String>>> issuersByWebId;
+    private final Cache<Consent, RefreshingValue<Boolean>> consents;
 
     TokenVerifier(AuthConfig config, WebLookups lookups, Executor workers, TimeSource time) {
         this.config = config;
@@ -78,11 +73,13 @@ final class TokenVerifier {
                 .maximumWeight(MAX_CACHED_CHARACTERS)
                 .<String, SignedClaims>weigher((token, signed) -> token.length())
                 .build();
-        issuersByWebId = Caffeine.newBuilder()
+        consents = Caffeine.newBuilder()
                 .ticker(time::getNanos)
                 .executor(workers)
-                .expireAfterWrite(PROFILE_RETENTION)
-                .maximumSize(MAX_PROFILE_COUNT)
+                .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
+                .maximumWeight(MAX_CONSENT_BYTES)
+                .<Consent, RefreshingValue<Boolean>>weigher((key, consent) -> CONSENT_OVERHEAD_BYTES
+                        + 2 * (key.webId().length() + key.issuer().length()))
                 .build();
     }
 
@@ -107,7 +104,7 @@ final class TokenVerifier {
                 : CompletableFuture.supplyAsync(() -> Jwts.parseJwt(token, "the token", this::readClaims), workers);
         return parsed.thenCompose(claims -> {
             checkClaims(claims, issuers);
-            RefreshingValue<JWKSet> keys = issuers.isListed(claims.issuer())
+            RefreshingValue<SigningKeys> keys = issuers.isListed(claims.issuer())
                     ? issuerKeys.getListedKeys(claims.issuer())
                     : issuerKeys.getUnlistedKeys(claims.issuer());
             return keys.getValue()
@@ -126,15 +123,16 @@ final class TokenVerifier {
         if (webId == null || (claims.keyThumbprint() == null && issuers.isListed(claims.issuer()))) {
             return CompletableFuture.completedFuture(claims);
         }
-        RefreshingValue<Set<String>> profile =
-                issuersByWebId.get(webId, unused -> new RefreshingValue<>(() -> lookups.fetchIssuers(webId), time));
-        Predicate<Set<String>> namesIssuer =
-                named -> named.contains(claims.issuer()) || named.contains(claims.issuer() + "/");
-        return profile.getValue()
-                .thenCompose(known ->
-                        namesIssuer.test(known) ? CompletableFuture.completedFuture(known) : profile.refreshValue())
-                .thenAccept(current -> {
-                    if (!namesIssuer.test(current)) {
+        RefreshingValue<Boolean> consent = consents.get(
+                new Consent(webId, claims.issuer()),
+                key -> new RefreshingValue<>(
+                        () -> lookups.fetchIssuers(key.webId())
+                                .thenApply(named -> named.contains(key.issuer()) || named.contains(key.issuer() + "/")),
+                        time));
+        return consent.getValue()
+                .thenCompose(isNamed -> isNamed ? CompletableFuture.completedFuture(true) : consent.refreshValue())
+                .thenAccept(isNamed -> {
+                    if (!isNamed) {
                         throw createRejection("is from " + claims.issuer() + ", which the profile of " + webId
                                 + " does not name as its solid:oidcIssuer");
                     }
@@ -200,30 +198,28 @@ final class TokenVerifier {
     }
 
     private CompletableFuture<Claims> checkSignature(
-            String token, Claims claims, JWKSet knownKeys, RefreshingValue<JWKSet> keys) {
+            String token, Claims claims, SigningKeys knownKeys, RefreshingValue<SigningKeys> keys) {
         return CompletableFuture.supplyAsync(() -> hasValidSignature(token, knownKeys), workers)
                 .thenCompose(isValid -> isValid
                         ? CompletableFuture.completedFuture(knownKeys)
-                        : keys.refreshValue().thenApplyAsync(current -> requireSignature(token, current), workers))
+                        : keys.refreshValue()
+                                .thenApplyAsync(
+                                        current -> {
+                                            if (current.equals(knownKeys) || !hasValidSignature(token, current)) {
+                                                throw createRejection(
+                                                        "has a signature that matches no key of its issuer");
+                                            }
+                                            return current;
+                                        },
+                                        workers))
                 .thenApply(signingKeys -> {
                     signedTokens.put(token, new SignedClaims(claims, new WeakReference<>(signingKeys)));
                     return claims;
                 });
     }
 
-    private static JWKSet requireSignature(String token, JWKSet keys) {
-        if (!hasValidSignature(token, keys)) {
-            throw createRejection("has a signature that matches no key of its issuer");
-        }
-        return keys;
-    }
-
-    private static boolean hasValidSignature(String token, JWKSet keys) {
-        return Jwts.parseJwt(
-                token,
-                "the token",
-                jwt -> new JWKSelector(JWKMatcher.forJWSHeader(jwt.getHeader()))
-                        .select(keys).stream().anyMatch(key -> Jwts.isSignedWith(jwt, key)));
+    private static boolean hasValidSignature(String token, SigningKeys keys) {
+        return Jwts.parseJwt(token, "the token", keys::verifySignature);
     }
 
     private Instant getCurrentTime() {

@@ -2,6 +2,9 @@ package io.ltq.server.directory;
 
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.credential.TokenClaims;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a running query's newest credential to its fetch session, which may open later. Thread-safe. */
@@ -27,10 +30,36 @@ final class CredentialUpdater {
         return candidate.equals(credential);
     }
 
+    /** Ignores an outdated {@code newCredential}, as a delayed retry or a second reader of the query may bring. */
     synchronized void updateCredential(PodCredential newCredential) {
+        if (credential != null && isOutdated(newCredential, credential)) {
+            return;
+        }
         credential = newCredential;
         if (session != null) {
             session.updateCredential(newCredential);
         }
+    }
+
+    /** A token that was issued later may expire sooner, so {@code exp} only decides where {@code iat} does not. */
+    private static boolean isOutdated(PodCredential candidate, PodCredential current) {
+        TokenClaims candidateClaims = parseClaims(candidate);
+        TokenClaims currentClaims = parseClaims(current);
+        int issueOrder = compareTimes(candidateClaims.findIssueMillis(), currentClaims.findIssueMillis());
+        int expiryOrder = compareTimes(candidateClaims.findExpiryMillis(), currentClaims.findExpiryMillis());
+        return candidate instanceof PodCredential.Withheld
+                || candidateClaims.findExpiryMillis().orElse(Long.MAX_VALUE) <= TimeSource.SYSTEM.getEpochMillis()
+                || (issueOrder != 0 ? issueOrder : expiryOrder) < 0;
+    }
+
+    private static int compareTimes(OptionalLong left, OptionalLong right) {
+        return left.isPresent() && right.isPresent() ? Long.compare(left.getAsLong(), right.getAsLong()) : 0;
+    }
+
+    private static TokenClaims parseClaims(PodCredential credential) {
+        if (credential instanceof PodCredential.Bearer bearer) {
+            return TokenClaims.parseToken(bearer.token());
+        }
+        return TokenClaims.parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
     }
 }

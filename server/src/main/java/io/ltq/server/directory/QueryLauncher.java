@@ -95,6 +95,7 @@ public final class QueryLauncher {
     CompletableFuture<QueryHandle> takeOverQuery(
             QueryHandle interrupted, QueryLogStore.LogWriter writer, Identity identity, QueryIntent intent) {
         BiFunction<QueryEngine, QueryLogStore.WritableLog, CompletableFuture<QueryHandle>> continuation;
+        PodCredential credential = null;
         if (intent instanceof QueryIntent.Resume resume) {
             if (interrupted.requiresPodCredential() && resume.podCredential() == null) {
                 throw new LtqException(
@@ -107,13 +108,15 @@ public final class QueryLauncher {
                         ErrorCode.UNAVAILABLE,
                         "the takeover must wait for this node's earlier queries; retry on any node");
             }
-            continuation = (regulatedEngine, log) -> regulatedEngine.resumeQuery(
-                    log.earlierRecords(), createCaller(identity, resume.podCredential()), log.log());
+            Caller caller = createCaller(identity, resume.podCredential());
+            credential = caller.credential();
+            continuation =
+                    (regulatedEngine, log) -> regulatedEngine.resumeQuery(log.earlierRecords(), caller, log.log());
         } else {
             continuation =
                     (regulatedEngine, log) -> regulatedEngine.cancelInterruptedQuery(log.earlierRecords(), log.log());
         }
-        CredentialUpdater updater = new CredentialUpdater(null);
+        CredentialUpdater updater = new CredentialUpdater(credential);
         String queryId = interrupted.getAccepted().id();
         CompletableFuture<QueryLogStore.WritableLog> claim = cluster.logStore().claimLog(queryId, writer);
         AdmissionController.Permit permit = admission.admitResumedQuery(

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ltq.api.Json;
 import io.ltq.engine.spi.TimeSource;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +26,6 @@ import org.slf4j.LoggerFactory;
 /**
  * A registrar's bindings on disk, so that they outlast a restart of every node. A segment is a file of JSON lines that
  * is deleted when the last of them has expired. Confined to one thread at a time; methods block.
- *
- * <p>No reply waits for the journal, and a failed write is only logged: two other registrars have the binding.
  */
 final class BindingJournal implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(BindingJournal.class);
@@ -61,6 +60,7 @@ final class BindingJournal implements Closeable {
     BindingJournal(Path directory, TimeSource time, Consumer<KeyBinding> consumer) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.time = time;
+        syncFile(directory.resolve(".."));
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.filter(BindingJournal::isSegment).sorted().toList()) {
                 readSegment(file, consumer);
@@ -68,21 +68,22 @@ final class BindingJournal implements Closeable {
         }
     }
 
-    void appendBinding(KeyBinding binding) {
-        try {
-            FileChannel output = channel == null ? openSegment() : channel;
+    /** Returns once {@code bindings} are durable. */
+    void appendBindings(List<KeyBinding> bindings) throws IOException {
+        FileChannel output = channel == null ? openSegment() : channel;
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        for (KeyBinding binding : bindings) {
             segments.get(segments.size() - 1).addBinding(binding, time.getNanos());
             // A line break comes first, so that a torn write spoils no later line.
-            output.write(
-                    new ByteBuffer[] {ByteBuffer.wrap(new byte[] {'\n'}), ByteBuffer.wrap(Json.encodeValue(binding))});
-        } catch (IOException e) {
-            LOG.debug("Cannot append to the journal of idempotency keys", e);
+            lines.write('\n');
+            lines.writeBytes(Json.encodeValue(binding));
         }
+        lines.writeTo(Channels.newOutputStream(output));
+        output.force(false);
     }
 
-    /** Closes the last segment when it is due, and deletes the expired ones. */
-    void maintainSegments() {
-        long nowNanos = time.getNanos();
+    /** Closes the last segment if it was due at {@code nowNanos}, and deletes those that had expired then. */
+    void maintainSegments(long nowNanos) {
         try {
             if (channel != null && nowNanos - segments.get(segments.size() - 1).openedAtNanos >= SEGMENT_NANOS) {
                 close();
@@ -111,6 +112,13 @@ final class BindingJournal implements Closeable {
         }
     }
 
+    /** Makes the content of {@code file} durable, or the entries of a directory. */
+    static void syncFile(Path file) throws IOException {
+        try (FileChannel opened = FileChannel.open(file)) {
+            opened.force(true);
+        }
+    }
+
     private static boolean isSegment(Path file) {
         return file.getFileName().toString().matches("\\d{12}-\\d+\\.jsonl");
     }
@@ -119,6 +127,7 @@ final class BindingJournal implements Closeable {
         // Only the owner may read a temporary file. The id of an anonymous query gives access to it.
         Path file = Files.createTempFile(directory, "%012d-".formatted(nextSegmentNumber++), SUFFIX);
         segments.add(new Segment(file, time.getNanos()));
+        syncFile(directory);
         channel = FileChannel.open(file, StandardOpenOption.APPEND);
         return channel;
     }

@@ -1,5 +1,9 @@
 package io.ltq.server.idempotency;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.ltq.api.ErrorCode;
+import io.ltq.api.LtqException;
 import io.ltq.api.QueryDelay;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
@@ -46,6 +50,16 @@ public final class KeyRegistry implements AutoCloseable {
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
     private static final int MAX_REPAIR_ATTEMPT_COUNT = 20;
 
+    /** A binding takes about 320 bytes, so a full table takes an eighth of the heap. */
+    private static final int MAX_BINDING_COUNT =
+            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8 / 320);
+
+    /** Tells which queries may still be read or resumed. */
+    public interface StoredQueries {
+        /** Returns {@code queryIds} without those that are known to have no log. */
+        CompletableFuture<Set<String>> selectIds(Set<String> queryIds);
+    }
+
     /** The input of one or more ballots; see {@link Proposal}. {@code maxAge} is as of {@code startNanos}. */
     private record Request(
             KeyBinding binding, Set<String> staleIds, Duration maxAge, boolean isStrict, long startNanos) {}
@@ -59,19 +73,31 @@ public final class KeyRegistry implements AutoCloseable {
             1, new DefaultThreadFactory("ltq-key-import", true), new ThreadPoolExecutor.DiscardPolicy());
 
     /** Loads the bindings in {@code directory}. */
-    public KeyRegistry(Path directory, Duration retention, Membership membership, Forwarder forwarder, TimeSource time)
+    public KeyRegistry(
+            Path directory,
+            Duration retention,
+            Membership membership,
+            Forwarder forwarder,
+            StoredQueries storedQueries,
+            TimeSource time)
             throws IOException {
-        this(directory, retention, membership, member -> new RemoteRegistrar(forwarder, member), time);
+        this(
+                directory,
+                new BindingStore(directory, MAX_BINDING_COUNT, storedQueries, time),
+                retention,
+                membership,
+                member -> new RemoteRegistrar(forwarder, member),
+                time);
     }
 
     KeyRegistry(
             Path directory,
+            BindingStore store,
             Duration retention,
             Membership membership,
             Function<Member, RegistrarCalls> peers,
-            TimeSource time)
-            throws IOException {
-        registrar = new Registrar(directory, membership, importThread, time);
+            TimeSource time) {
+        registrar = new Registrar(directory, store, membership, importThread, time);
         this.retention = retention;
         this.membership = membership;
         this.peers = peers;
@@ -94,28 +120,31 @@ public final class KeyRegistry implements AutoCloseable {
     /**
      * Binds {@code key} to {@code queryId} unless it is bound, and returns the id to which it is bound then.
      *
-     * @param timeout the query's, which the binding outlasts by the retention period
+     * @param user to whom the binding is charged
+     * @param timeout the query's. The binding outlasts it by the retention period, and then lasts as long as the query's log
      * @param staleIds queries that do not exist, whose bindings are replaced
      */
     public CompletableFuture<String> bindKey(
-            IdempotencyKey key, String queryId, Duration timeout, Set<String> staleIds) {
+            IdempotencyKey key, String user, String queryId, Duration timeout, Set<String> staleIds) {
         long lifetimeMillis = timeout.plus(QueryDelay.MAX_TOTAL).plus(retention).toMillis();
-        KeyBinding proposed = new KeyBinding(key.digest(), queryId, time.getEpochMillis(), lifetimeMillis);
-        return repeatBallot(new Request(proposed, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()));
+        KeyBinding proposed =
+                new KeyBinding(key.digest(), queryId, time.getEpochMillis(), lifetimeMillis, hashUser(user), false);
+        return decideRequest(new Request(proposed, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()));
     }
 
     /** Returns the id to which {@code key} is bound, unless it is among {@code staleIds}, and binds nothing. */
     public CompletableFuture<Optional<String>> findQueryId(IdempotencyKey key, Set<String> staleIds) {
         KeyBinding lookup = new KeyBinding(key.digest(), NO_QUERY_ID, Long.MAX_VALUE, 0);
-        return repeatBallot(new Request(lookup, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()))
+        return decideRequest(new Request(lookup, staleIds, ASSUMED_KEY_AGE, false, time.getNanos()))
                 .thenApply(id -> id.equals(NO_QUERY_ID) ? Optional.empty() : Optional.of(id));
     }
 
     /** Records a use of {@code key}, which has existed for {@code age}, and returns whether it is the first in the cluster. */
-    public CompletableFuture<Boolean> recordFirstUse(UUID key, Duration age, Duration lifetime) {
+    public CompletableFuture<Boolean> recordFirstUse(UUID key, String user, Duration age, Duration lifetime) {
         String useId = UUID.randomUUID().toString();
-        KeyBinding proposed = new KeyBinding(key, useId, time.getEpochMillis(), lifetime.toMillis());
-        return repeatBallot(new Request(proposed, Set.of(), age, true, time.getNanos()))
+        KeyBinding proposed =
+                new KeyBinding(key, useId, time.getEpochMillis(), lifetime.toMillis(), hashUser(user), true);
+        return decideRequest(new Request(proposed, Set.of(), age, true, time.getNanos()))
                 .thenApply(useId::equals);
     }
 
@@ -140,6 +169,22 @@ public final class KeyRegistry implements AutoCloseable {
 
     RegistrarCalls getRegistrar() {
         return registrar;
+    }
+
+    private static long hashUser(String user) {
+        return Hashing.sha256().hashUnencodedChars(user).asLong();
+    }
+
+    private CompletableFuture<String> decideRequest(Request request) {
+        return repeatBallot(request).thenApply(winnerId -> {
+            if (winnerId.equals(KeyBinding.NO_CAPACITY_ID)) {
+                throw new LtqException(
+                        ErrorCode.UNAVAILABLE,
+                        "this user has reached the limit of live " + IdempotencyKey.HEADER
+                                + "s and DPoP proofs; retry when earlier ones have expired");
+            }
+            return winnerId;
+        });
     }
 
     private CompletableFuture<String> repeatBallot(Request request) {

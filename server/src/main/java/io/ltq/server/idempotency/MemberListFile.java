@@ -32,7 +32,9 @@ final class MemberListFile {
     void writeIdLists(List<Set<String>> idLists) {
         try {
             Path pendingFile = Files.write(file.resolveSibling("members.pending"), Json.encodeValue(idLists));
+            BindingJournal.syncFile(pendingFile);
             Files.move(pendingFile, file, StandardCopyOption.ATOMIC_MOVE);
+            BindingJournal.syncFile(file.resolveSibling("."));
         } catch (IOException e) {
             LOG.warn("Cannot write {}: {}", file, e.toString());
         }

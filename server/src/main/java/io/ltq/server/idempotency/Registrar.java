@@ -1,12 +1,11 @@
 package io.ltq.server.idempotency;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,44 +15,32 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * This node's share of the cluster's bindings, in memory and on disk. Thread-safe; only its own thread does I/O.
+ * This node's share of the cluster's bindings, in memory and on disk. Thread-safe; no method blocks.
  *
  * <p>Invariant: it votes for a proposal only if it has no other valid binding of the key, its {@link Coverage} includes
  * the key, and the sender has the same registrars for it. The last condition and the comparison in {@link #readPage}
- * keep a former majority from binding a key after its successors have imported.
+ * keep a former majority from binding a key after its successors have imported. A vote for a proposal waits for the disk.
  */
 final class Registrar implements RegistrarCalls, AutoCloseable {
-    /** A binding takes about 320 bytes, so the table takes at most a sixteenth of the heap. */
-    private static final long HEAP_BYTES_PER_BINDING = 16 * 320;
-
     /** About 300 KB, which an event loop encodes in a few milliseconds. */
     static final int PAGE_SIZE = 2_000;
 
     private final Membership membership;
     private final Executor pageReader;
-    private final BindingTable table;
-    private final BindingJournal journal;
+    private final BindingStore store;
     private final MemberListFile memberListFile;
     private final Coverage coverage;
-    private final ScheduledExecutorService journalThread = new ScheduledThreadPoolExecutor(
-            1, new DefaultThreadFactory("ltq-key-journal", true), new ThreadPoolExecutor.DiscardPolicy());
 
-    /** Loads {@code directory}. Scans of the table run on {@code pageReader}. */
-    Registrar(Path directory, Membership membership, Executor pageReader, TimeSource time) throws IOException {
+    /** {@code store} has loaded {@code directory}, and is closed with this registrar. Scans run on {@code pageReader}. */
+    Registrar(Path directory, BindingStore store, Membership membership, Executor pageReader, TimeSource time) {
+        this.store = store;
         this.membership = membership;
         this.pageReader = pageReader;
-        long maxSize = Math.min(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BINDING, Integer.MAX_VALUE);
-        table = new BindingTable((int) maxSize, time);
-        journal = new BindingJournal(directory, time, table::applyBinding);
         memberListFile = new MemberListFile(directory);
         coverage = new Coverage(membership.getSelf(), memberListFile.readIdLists(), time);
-        journalThread.scheduleWithFixedDelay(this::expireBindings, 1, 1, TimeUnit.SECONDS);
     }
 
     /** A registrar that abstains stores the binding too, because the other two may accept it after its import. */
@@ -61,25 +48,37 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
     public synchronized CompletableFuture<KeyBinding> requestVote(Proposal proposal) {
         KeyBinding proposed = proposal.binding();
         proposal.staleIds().forEach(staleId -> storeBinding(new KeyBinding(proposed.key(), staleId, 0, 0)));
-        Optional<KeyBinding> rival = table.listBindings(proposed.key()).stream()
+        List<KeyBinding> stored = store.table.listBindings(proposed.key());
+        Optional<KeyBinding> rival = stored.stream()
                 .filter(binding -> !binding.queryId().equals(proposed.queryId()))
                 .min(KeyBinding.BY_AGE);
         if (rival.isPresent()) {
             return CompletableFuture.completedFuture(rival.get());
         }
-        storeBinding(proposed);
+        boolean isLookup = proposed.lifetimeMillis() == 0;
+        if (!isLookup && stored.isEmpty() && !store.table.hasCapacity(proposed.userHash())) {
+            return CompletableFuture.completedFuture(
+                    new KeyBinding(proposed.key(), KeyBinding.NO_CAPACITY_ID, Long.MAX_VALUE, 0));
+        }
+        CompletableFuture<Void> synced =
+                isLookup ? CompletableFuture.completedFuture(null) : store.commitBinding(proposed);
         updateMembers();
-        return membership.hasLease()
-                        && proposal.registrarIds()
-                                .equals(Rendezvous.selectRegistrars(proposed.key(), coverage.getMemberIds()))
-                        && coverage.coversKey(
-                                proposed.key(), Duration.ofMillis(proposal.maxAgeMillis()), proposal.isStrict())
-                ? CompletableFuture.completedFuture(proposed)
-                : createRefusal("may lack a binding of this key");
+        if (!membership.hasLease()
+                || !proposal.registrarIds().equals(Rendezvous.selectRegistrars(proposed.key(), coverage.getMemberIds()))
+                || !coverage.coversKey(
+                        proposed.key(), Duration.ofMillis(proposal.maxAgeMillis()), proposal.isStrict())) {
+            return createRefusal("may lack a binding of this key");
+        }
+        return synced.thenApply(unused -> proposed)
+                .orTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> createRefusal("cannot write its journal of keys"));
     }
 
     @Override
     public CompletableFuture<KeyBinding> addBinding(KeyBinding binding) {
+        if (store.table.isFull()) {
+            return createRefusal("has no room for another binding");
+        }
         storeBinding(binding);
         return CompletableFuture.completedFuture(binding);
     }
@@ -96,7 +95,7 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
             missedSources = coverage.reportMissedSources();
         }
         return CompletableFuture.supplyAsync(
-                        () -> table.readPage(
+                        () -> store.table.readPage(
                                 request.position(),
                                 PAGE_SIZE,
                                 key -> Rendezvous.isRegistrar(request.nodeId(), key, memberIds)
@@ -116,7 +115,7 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         updateMembers();
         List<Set<String>> idLists = coverage.completeCatchUp();
         if (idLists != null) {
-            journalThread.execute(() -> memberListFile.writeIdLists(idLists));
+            store.runAfterWrites(() -> memberListFile.writeIdLists(idLists));
         }
         return coverage.listPendingImports();
     }
@@ -135,22 +134,14 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         return coverage.listAwaitedSourceIds();
     }
 
-    /** Synchronized, so that the journal has the bindings of a key in the order of the table. */
+    /** Synchronized, so that no binding appears between a vote's check and its own binding. */
     synchronized void storeBinding(KeyBinding binding) {
-        if (table.applyBinding(binding)) {
-            journalThread.execute(() -> journal.appendBinding(binding));
-        }
+        store.applyBinding(binding);
     }
 
     @Override
     public void close() throws IOException {
-        MoreExecutors.shutdownAndAwaitTermination(journalThread, 2, TimeUnit.SECONDS);
-        journal.close();
-    }
-
-    private void expireBindings() {
-        table.evictBindings();
-        journal.maintainSegments();
+        store.close();
     }
 
     private <T> CompletableFuture<T> createRefusal(String reason) {

@@ -13,6 +13,7 @@ import io.ltq.server.idempotency.IdempotencyKey;
 import io.ltq.server.idempotency.KeyRegistry;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +60,7 @@ final class KeyedSubmitter {
         private final QueryRequest request;
         private final Function<QueryHandle, Future<Void>> responder;
         private final IdempotencyKey key;
+        private final String user;
 
         /** The bound queries that have expired or never started, this call's own attempts included. */
         private final Set<String> staleIds = ConcurrentHashMap.newKeySet();
@@ -68,6 +70,7 @@ final class KeyedSubmitter {
             this.owner = owner;
             this.request = request;
             this.responder = responder;
+            user = Objects.requireNonNullElseGet(owner.user(), call::getClientAddress);
             key = IdempotencyKey.parseKey(call.getRequest().headers().getAll(IdempotencyKey.HEADER), owner.owner());
         }
 
@@ -80,7 +83,7 @@ final class KeyedSubmitter {
         }
 
         private CompletableFuture<Void> reserveId(String queryId) {
-            return keys.bindKey(key, queryId, Duration.ofMillis(request.timeoutMs()), staleIds)
+            return keys.bindKey(key, user, queryId, Duration.ofMillis(request.timeoutMs()), staleIds)
                     .thenAccept(boundId -> {
                         if (!boundId.equals(queryId)) {
                             throw new KeyBoundException(boundId);

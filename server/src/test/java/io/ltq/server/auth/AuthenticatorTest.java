@@ -90,6 +90,8 @@ class AuthenticatorTest {
         assertRejected(Base64URL.encode("{\"alg\":\"none\"}") + "." + alice[1] + ".", "well-formed");
         assertRejected(Base64URL.encode("{\"alg\":\"HS256\"}") + "." + alice[1] + "." + alice[2], "RSA or ECDSA");
         assertRejected("text", "well-formed");
+        assertRejected(Base64URL.encode("null") + "." + alice[1] + "." + alice[2], "well-formed");
+        assertRejected(alice[0] + "." + Base64URL.encode("null") + "." + alice[2], "well-formed");
     }
 
     @Test
@@ -126,12 +128,12 @@ class AuthenticatorTest {
     }
 
     @Test
-    void usesKnownKeysWhileTheIssuerIsDown() {
+    void usesKnownKeysWhileTheIssuerIsDownButOnlyForFiveMinutes() {
         assertThat(getUser(issuer.mintToken("alice"))).isNotNull();
         issuer.startOutage();
-        clock.advanceTime(Duration.ofMinutes(10));
+        clock.advanceTime(Duration.ofMinutes(3));
         assertThat(getUser(issuer.mintToken("bob"))).endsWith("bob");
-        issuer.rotateKey();
+        clock.advanceTime(Duration.ofMinutes(2));
         assertFailure(
                 authenticator.authenticateUser(createRequest("Bearer " + issuer.mintToken("bob"))),
                 ErrorCode.UNAVAILABLE,

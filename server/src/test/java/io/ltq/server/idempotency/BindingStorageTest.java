@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ class BindingStorageTest {
     private static final Member SELF = new Member("node", 1, "127.0.0.1", 0, 0, "");
 
     private final OffsetClock clock = new OffsetClock();
+    private volatile KeyRegistry.StoredQueries storedQueries = CompletableFuture::completedFuture;
 
     @TempDir
     private Path directory;
@@ -53,35 +55,61 @@ class BindingStorageTest {
     @Test
     void journalDeletesSegmentWithItsLastBinding() throws IOException {
         try (BindingJournal journal = new BindingJournal(directory, clock, binding -> {})) {
-            journal.appendBinding(createBinding(1, "a"));
+            journal.appendBindings(List.of(createBinding(1, "a")));
             clock.advanceTime(LIFETIME.dividedBy(2));
-            journal.maintainSegments();
-            journal.appendBinding(createBinding(2, "b"));
+            journal.maintainSegments(clock.getNanos());
+            journal.appendBindings(List.of(createBinding(2, "b")));
             clock.advanceTime(LIFETIME.dividedBy(2));
-            journal.maintainSegments();
+            journal.maintainSegments(clock.getNanos());
             List<KeyBinding> stored = new ArrayList<>();
             new BindingJournal(directory, clock, stored::add).close();
             assertThat(stored).containsExactly(createBinding(2, "b"));
 
             clock.advanceTime(LIFETIME);
-            journal.maintainSegments();
+            journal.maintainSegments(clock.getNanos());
             assertThat(listFiles()).isEmpty();
         }
     }
 
     @Test
-    void tableEvictsOldestAndExpiredBindings() {
-        BindingTable table = new BindingTable(2, clock);
-        Stream.of(1, 2, 3).forEach(key -> table.applyBinding(createBinding(key, "q" + key)));
-        assertThat(table.readPage(0, 10, key -> true).bindings())
-                .extracting(KeyBinding::queryId)
-                .containsExactly("q2", "q3");
+    void expiredKeyLastsAsLongAsItsQueryAlsoAcrossRestart() throws IOException {
+        storedQueries = ids -> CompletableFuture.completedFuture(Set.of("resumed", "proof"));
+        try (BindingStore store = openStore()) {
+            store.applyBinding(createBinding(1, "resumed"));
+            store.applyBinding(createBinding(2, "deleted"));
+            store.commitBinding(new KeyBinding(new UUID(0, 3), "proof", 0, LIFETIME.toMillis(), 0, true))
+                    .join();
+            for (int round = 0; round < 3; round++) {
+                clock.advanceTime(LIFETIME);
+                store.expireBindings().join();
+                assertThat(listQueryIds(store)).containsExactly("resumed");
+            }
+        }
 
-        clock.advanceTime(LIFETIME);
-        table.applyBinding(createBinding(3, "new"));
-        assertThat(table.readPage(0, 10, key -> true).bindings())
-                .extracting(KeyBinding::queryId)
-                .containsExactly("new");
+        try (BindingStore store = openStore()) {
+            assertThat(listQueryIds(store)).contains("resumed");
+            storedQueries = ids -> CompletableFuture.failedFuture(new IOException("no coordinator"));
+            clock.advanceTime(LIFETIME);
+            store.expireBindings().join();
+            assertThat(listQueryIds(store)).contains("resumed");
+
+            storedQueries = ids -> CompletableFuture.completedFuture(Set.of());
+            clock.advanceTime(LIFETIME);
+            store.expireBindings().join();
+            assertThat(listQueryIds(store)).isEmpty();
+            assertThat(listFiles()).isEmpty();
+        }
+    }
+
+    @Test
+    void opensJournalOfVersion020() throws IOException {
+        Files.writeString(
+                directory.resolve("000000000000-1.jsonl"),
+                "\n{\"key\":\"00000000-0000-0000-0000-000000000001\",\"queryId\":\"a\",\"createdAtMillis\":5,\"lifetimeMillis\":610000}");
+
+        try (BindingStore store = openStore()) {
+            assertThat(listQueryIds(store)).containsExactly("a");
+        }
     }
 
     @Test
@@ -115,8 +143,18 @@ class BindingStorageTest {
         assertThat(ballot.getWinner().join().queryId()).isEqualTo("rival");
     }
 
+    private BindingStore openStore() throws IOException {
+        return new BindingStore(directory, 100, ids -> storedQueries.selectIds(ids), clock);
+    }
+
+    private static List<String> listQueryIds(BindingStore store) {
+        return store.table.readPage(0, 10, key -> true).bindings().stream()
+                .map(KeyBinding::queryId)
+                .toList();
+    }
+
     private Registrar openRegistrar() throws IOException {
-        return new Registrar(directory, new FakeMembership(SELF, List.of(SELF)), Runnable::run, clock);
+        return new Registrar(directory, openStore(), new FakeMembership(SELF, List.of(SELF)), Runnable::run, clock);
     }
 
     private static void proposeBinding(Registrar registrar, KeyBinding binding, Set<String> staleIds) {

@@ -3,6 +3,7 @@ package io.ltq.server.idempotency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.ltq.cluster.Member;
@@ -48,6 +49,7 @@ class KeyRegistryTest {
     private final Map<String, CompletableFuture<Void>> pageGates = new ConcurrentHashMap<>();
     private final Set<String> blockedImporterIds = ConcurrentHashMap.newKeySet();
     private long incarnation;
+    private int maxBindingCount = Integer.MAX_VALUE;
 
     @TempDir
     private Path directory;
@@ -201,7 +203,12 @@ class KeyRegistryTest {
         List<UUID> keys = IntStream.range(0, 2 * Registrar.PAGE_SIZE + 1)
                 .mapToObj(KeyRegistryTest::createKey)
                 .toList();
-        assertThat(keys).allMatch(key -> spendProof("a", key, Duration.ZERO).join());
+        for (List<UUID> batch : Lists.partition(keys, 100)) {
+            assertThat(batch.stream()
+                            .map(key -> spendProof("a", key, Duration.ZERO))
+                            .toList())
+                    .allMatch(CompletableFuture::join);
+        }
         startCluster("b");
         stopNodes("a");
 
@@ -312,7 +319,7 @@ class KeyRegistryTest {
         UUID otherKey = findKeys(Set.of("a", "b", "d")).findFirst().orElseThrow();
         assertThat(nodes.get("d")
                         .registry()
-                        .bindKey(new IdempotencyKey(otherKey), "other", LIFETIME, Set.of())
+                        .bindKey(new IdempotencyKey(otherKey), "alice", "other", LIFETIME, Set.of())
                         .join())
                 .isEqualTo("other");
         assertUnavailable(bindKey("d", "early"));
@@ -334,6 +341,40 @@ class KeyRegistryTest {
         assertThat(spendProof("a", createKey(2), Duration.ZERO).join()).isTrue();
         await().until(nodes.get("a").registry()::hasCaughtUp);
         assertThat(nodes.get("a").registry().listAwaitedSourceIds()).isEmpty();
+    }
+
+    @Test
+    void refusesOnlyTheUserWhoFillsTheTable() throws IOException {
+        maxBindingCount = 45;
+        startCluster("a");
+        KeyRegistry registry = nodes.get("a").registry();
+        assertThat(spendProof("a", PROOF_KEY, Duration.ZERO).join()).isTrue();
+        bindKey("a", "first").join();
+
+        List<CompletableFuture<Boolean>> flood = IntStream.range(1000, 1100)
+                .mapToObj(number -> registry.recordFirstUse(createKey(number), "mallory", Duration.ZERO, LIFETIME))
+                .toList();
+
+        assertThat(flood.subList(0, 39)).allMatch(CompletableFuture::join);
+        assertThat(flood.subList(39, 100))
+                .allSatisfy(use -> assertThat(use)
+                        .failsWithin(Duration.ofMinutes(1))
+                        .withThrowableThat()
+                        .withMessageContaining("this user has reached the limit"));
+        assertThat(spendProof("a", PROOF_KEY, Duration.ZERO).join()).isFalse();
+        assertThat(bindKey("a", "second").join()).isEqualTo("first");
+        assertThat(spendProof("a", createKey(-1), Duration.ZERO).join()).isTrue();
+    }
+
+    @Test
+    void acceptsNoProofThatTheJournalCannotStore() throws IOException {
+        startCluster("a");
+        MoreFiles.deleteRecursively(directory.resolve("a"), RecursiveDeleteOption.ALLOW_INSECURE);
+
+        assertUnavailable(spendProof("a", PROOF_KEY, Duration.ZERO));
+
+        Files.createDirectory(directory.resolve("a"));
+        assertThat(spendProof("a", KEY, Duration.ZERO).join()).isTrue();
     }
 
     /** Starts {@code nodeIds}, and waits until every node has stored the resulting members. */
@@ -377,6 +418,8 @@ class KeyRegistryTest {
                     new FakeMembership(new Member(nodeId, ++incarnation, "127.0.0.1", 0, 0, ""), members);
             KeyRegistry registry = new KeyRegistry(
                     Files.createDirectories(directory.resolve(nodeId)),
+                    new BindingStore(
+                            directory.resolve(nodeId), maxBindingCount, CompletableFuture::completedFuture, clock),
                     LIFETIME,
                     membership,
                     GatedRegistrar::new,
@@ -419,11 +462,13 @@ class KeyRegistryTest {
 
     private CompletableFuture<String> bindKey(String nodeId, String queryId, String... staleIds) {
         clock.advanceTime(Duration.ofMillis(1));
-        return nodes.get(nodeId).registry().bindKey(new IdempotencyKey(KEY), queryId, LIFETIME, Set.of(staleIds));
+        return nodes.get(nodeId)
+                .registry()
+                .bindKey(new IdempotencyKey(KEY), "alice", queryId, LIFETIME, Set.of(staleIds));
     }
 
     private CompletableFuture<Boolean> spendProof(String nodeId, UUID key, Duration age) {
-        return nodes.get(nodeId).registry().recordFirstUse(key, age, LIFETIME);
+        return nodes.get(nodeId).registry().recordFirstUse(key, "alice", age, LIFETIME);
     }
 
     private static void assertUnavailable(CompletableFuture<?> result) {

@@ -1,0 +1,55 @@
+package io.ltq.fetch.credential;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.ltq.api.Json;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** What a token toward pods states about itself. Nothing is verified, and a token that is no JWT states nothing. */
+public final class TokenClaims {
+    private final JsonNode claims;
+
+    private TokenClaims(JsonNode claims) {
+        this.claims = claims;
+    }
+
+    public static TokenClaims parseToken(String token) {
+        String[] parts = token.split("\\.", 4);
+        try {
+            return new TokenClaims(
+                    parts.length == 3
+                            ? Json.MAPPER.readTree(Base64.getUrlDecoder().decode(parts[1]))
+                            : MissingNode.getInstance());
+        } catch (IOException | IllegalArgumentException opaqueToken) {
+            return new TokenClaims(MissingNode.getInstance());
+        }
+    }
+
+    /** Returns the claims {@code iss}, {@code webid} and {@code sub}, or null if the token names no user. */
+    public @Nullable List<String> findUser() {
+        String webId = claims.path("webid").asText();
+        String subject = claims.path("sub").asText();
+        return webId.isEmpty() && subject.isEmpty()
+                ? null
+                : List.of(claims.path("iss").asText(), webId, subject);
+    }
+
+    /** Returns {@code iat} in epoch milliseconds. */
+    public OptionalLong findIssueMillis() {
+        return findMillis("iat");
+    }
+
+    /** Returns {@code exp} in epoch milliseconds. */
+    public OptionalLong findExpiryMillis() {
+        return findMillis("exp");
+    }
+
+    private OptionalLong findMillis(String claimName) {
+        JsonNode seconds = claims.path(claimName);
+        return seconds.isNumber() ? OptionalLong.of((long) (1000 * seconds.asDouble())) : OptionalLong.empty();
+    }
+}
