@@ -3,6 +3,8 @@ package io.ltq.fetch;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The settings on which all nodes of a cluster must agree.
@@ -36,6 +38,17 @@ public record FetchPolicy(
             List<String> http2Origins,
             boolean allowedOriginsOnly) {
         this(podPatterns, allowedOrigins, bearerOrigins, http2Origins, allowedOriginsOnly, List.of(), List.of());
+    }
+
+    /** Returns whether {@code other} has the same values in any order. */
+    public boolean isEquivalentTo(FetchPolicy other) {
+        return allowedOriginsOnly == other.allowedOriginsOnly && listValueSets().equals(other.listValueSets());
+    }
+
+    private List<Set<String>> listValueSets() {
+        return Stream.of(podPatterns, allowedOrigins, bearerOrigins, http2Origins, uniformOrigins, issuers)
+                .map(values -> values == null ? null : Set.copyOf(values))
+                .toList();
     }
 
     public FetchPolicy withUniformOrigins(List<String> origins) {

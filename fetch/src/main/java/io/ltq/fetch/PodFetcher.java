@@ -6,18 +6,18 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.cache.CacheBudget;
+import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.ClientResources;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.DnsHostResolver;
 import io.ltq.fetch.http.HostResolver;
-import io.ltq.fetch.http.IssuerHttpClient;
+import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.Requester;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +37,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final CacheBudget cacheBudget;
     private final SharedPauses sharedPauses;
     private final CredentialRegistry credentials;
+    private final DocumentFetcher queryFetcher;
 
     /**
      * Starts a fetcher.
@@ -70,20 +71,20 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         sharedPauses = new SharedPauses(timeSource);
         FetchLoop.SharedParts shared =
                 new FetchLoop.SharedParts(config, router, authority, cacheBudget, sharedPauses, timeSource);
-        List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
             Connector connector = new Connector(eventLoop, resolverFactory.apply(eventLoop), resources);
-            connectors.add(connector);
             router.addLoop(new FetchLoop(router.getLoops().size(), eventLoop, connector, shared));
         }
-        credentials = new CredentialRegistry(new IssuerHttpClient(connectors.get(0), router::getLocator), timeSource);
+        credentials = new CredentialRegistry(timeSource);
+        queryFetcher =
+                new ClientCredentialsFetcher((context, listener) -> openSession(context, listener, null), timeSource);
         router.getLoops().forEach(FetchLoop::startTicks);
     }
 
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener) {
-        return openSession(context, listener, null);
+        return queryFetcher.openSession(context, listener);
     }
 
     /**
@@ -110,6 +111,13 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
 
     public SharedPauses getSharedPauses() {
         return sharedPauses;
+    }
+
+    /** Returns whether the policy forbids {@code url} whatever its address is. */
+    public boolean isBlocked(String url) {
+        DocumentUrl parsed = DocumentUrl.parse(url);
+        return parsed == null
+                || router.getLocator().getRules(parsed.getOrigin()).blocked();
     }
 
     public long getCount(FetchCounter counter) {

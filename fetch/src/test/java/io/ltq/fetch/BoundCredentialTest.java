@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundCredentialTest extends LoopbackFixture {
     private final AtomicInteger issuedCount = new AtomicInteger();
+    private final AtomicInteger nextIssuerStatus = new AtomicInteger();
     private volatile String tokenType = "DPoP";
     private volatile String tokenEndpoint;
     private volatile int lifetimeSeconds = 600;
@@ -127,6 +129,69 @@ class BoundCredentialTest extends LoopbackFixture {
         assertThat(fetchDocuments(createUrls(20, index -> pod.getOrigin() + "/" + index + "/doc"), credential))
                 .hasOnlyElementsOfType(Fetched.class);
         assertThat(issuedCount).hasValue(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sendsTokenRequestsWithinThePodLimit(Protocol protocol) {
+        TestServer issuer = startIssuer(protocol);
+        tokenEndpoint = issuer.getOrigin() + "/bob/token";
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+
+        List<CompletableFuture<FetchResult>> results = IntStream.range(0, 8)
+                .mapToObj(index -> startQuery(
+                                List.of(pod.getOrigin() + "/" + index + "/doc"),
+                                new PodCredential.ClientCredentials(issuer.getOrigin(), "id", "secret" + index))
+                        .get(0))
+                .toList();
+
+        results.forEach(result -> assertRejected(result.join(), "HTTP status 401"));
+        List<Call> grants = issuer.calls.stream()
+                .filter(call -> call.path().equals("/bob/token"))
+                .toList();
+        assertThat(grants)
+                .hasSize(16)
+                .allMatch(call -> call.body().equals("grant_type=client_credentials&scope=webid"));
+        assertWithinPodLimit(grants);
+    }
+
+    @Test
+    void doesNotBlameTheCredentialForASkippedTokenRequest() {
+        String issuer = startIssuer().getOrigin();
+        nextIssuerStatus.set(429);
+
+        assertMissed(
+                fetchDocument(issuer + "/a/doc", new PodCredential.ClientCredentials(issuer, "id", "secret")),
+                Reason.POD_RATE_LIMIT,
+                "no token from issuer");
+    }
+
+    @Test
+    void asksAnIssuerAgainSoonAfterOneLongRetryAfter() {
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin(), "id", "secret");
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        nextIssuerStatus.set(503);
+
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(500))
+                .until(() -> fetchDocument(pod.getOrigin() + "/a/doc", credential) instanceof Fetched);
+    }
+
+    @Test
+    void waitsForAnIssuerWhileTheClusterCannotFetch() {
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin(), "id", "secret");
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        AtomicInteger permitCount = new AtomicInteger();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
+        List<CompletableFuture<FetchResult>> results = startQuery(List.of(pod.getOrigin() + "/a/doc"), credential);
+        await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);
+        assertThat(servers).allMatch(server -> server.calls.isEmpty());
+
+        permitCount.set(SendAuthority.POD_PERMIT_COUNT);
+
+        assertThat(results.get(0).join()).isInstanceOf(Fetched.class);
     }
 
     @Test
@@ -263,9 +328,16 @@ class BoundCredentialTest extends LoopbackFixture {
     }
 
     private TestServer startIssuer() {
+        return startIssuer(Protocol.HTTP_1);
+    }
+
+    private TestServer startIssuer(Protocol protocol) {
         String expectedAuthorization = "Basic " + Base64.getEncoder().encodeToString("id:secret".getBytes(UTF_8));
-        TestServer issuer = startServer(Protocol.HTTP_1, call -> {
-            if (call.path().equals("/.well-known/openid-configuration")) {
+        TestServer issuer = startServer(protocol, call -> {
+            int status = nextIssuerStatus.getAndSet(0);
+            if (status != 0) {
+                call.sendStatus(status, "retry-after", "3600");
+            } else if (call.path().equals("/.well-known/openid-configuration")) {
                 sendJson(call, 200, Map.of("token_endpoint", tokenEndpoint));
             } else if (!hasNonce(call, "issuer-nonce")) {
                 sendJson(call, 400, Map.of("error", "use_dpop_nonce"));

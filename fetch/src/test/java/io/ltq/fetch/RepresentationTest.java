@@ -25,17 +25,22 @@ class RepresentationTest extends LoopbackFixture {
                         String.join("|", call.headers().getAll("accept")).getBytes(UTF_8),
                         "cache-control",
                         "max-age=60"));
-        List<String> urls = Stream.of(Representation.values())
+        List<Representation> representations = Stream.of(Representation.values())
+                .filter(representation -> representation != Representation.TOKEN_GRANT)
+                .toList();
+        List<String> urls = representations.stream()
                 .map(representation -> representation.qualifyUrl(server.getOrigin() + "/a/doc"))
                 .toList();
 
         for (int round = 0; round < 2; round++) {
             assertThat(fetchDocuments(urls, null).stream().map(result -> getBodyText(result)))
-                    .containsExactlyElementsOf(Stream.of(Representation.values())
+                    .containsExactlyElementsOf(representations.stream()
                             .map(Representation::getAcceptHeader)
                             .toList());
         }
-        assertThat(server.calls).extracting(TestServer.Call::path).containsExactly("/a/doc", "/a/doc", "/a/doc");
+        assertThat(server.calls)
+                .extracting(TestServer.Call::path)
+                .containsExactly("/a/doc", "/a/doc", "/a/doc", "/a/doc");
     }
 
     /** Node Solid Server converts a stored type to Turtle only if the request does not accept that type. */

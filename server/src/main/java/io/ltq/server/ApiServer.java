@@ -9,6 +9,7 @@ import io.ltq.server.directory.Failures;
 import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ConnectionLimiter;
+import io.ltq.server.http.CrossOriginGuard;
 import io.ltq.server.http.ForwardConnections;
 import io.ltq.server.http.Problems;
 import io.ltq.server.http.ResponseLimiter;
@@ -94,6 +95,12 @@ final class ApiServer implements AutoCloseable {
 
     /** Blocks until the public port is bound. */
     void listenToClients(Consumer<Router> routes) throws IOException {
+        if (config.tlsFiles() != null) {
+            TlsOptions.requireMatchingKey(
+                    vertx,
+                    config.tlsFiles().certificateFile(),
+                    config.tlsFiles().keyFile());
+        }
         deployServers(() -> context -> startServer(createPublicOptions(), createPublicRouter(), routes));
     }
 
@@ -180,6 +187,10 @@ final class ApiServer implements AutoCloseable {
                 routing.next();
             }
         });
+        // Only these calls start a query. The others need its id.
+        CrossOriginGuard guard = new CrossOriginGuard(origins);
+        router.post("/v1/queries").handler(guard::checkCall);
+        router.get("/sparql").method(HttpMethod.POST).handler(guard::checkCall);
         return router;
     }
 
@@ -247,6 +258,7 @@ final class ApiServer implements AutoCloseable {
                 .filter(route ->
                         route.getPath() != null && path.matches(route.getPath().replace(":id", "[^/]+")))
                 .flatMap(route -> route.methods().stream().map(HttpMethod::name))
+                .distinct()
                 .sorted()
                 .collect(Collectors.joining(", "));
     }

@@ -9,6 +9,7 @@ import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
+import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
 import java.io.IOException;
@@ -55,7 +56,11 @@ final class EngineLayer {
                 time));
         engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());
         engine = new QueryEngine(
-                engineConfig, fetcher, time, () -> api.join().admission.selectEventLoop(), threads.parsers());
+                engineConfig,
+                new ClientCredentialsFetcher(fetcher, time),
+                time,
+                () -> api.join().admission.selectEventLoop(),
+                threads.parsers());
     }
 
     /** Must precede the first query. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.QueryRequest;
@@ -45,6 +46,7 @@ class NodeTest {
     private static Node node;
     private static ApiClient operator;
     private static String podOrigin;
+    private static String forwardUrl;
 
     @BeforeAll
     static void startNode(@TempDir Path directory) throws Exception {
@@ -74,6 +76,7 @@ class NodeTest {
         assertThat(config.log().retention()).hasMinutes(2);
         node = RESOURCES.addResource(Node.start(config));
         operator = new ApiClient(config.self().url(), OPERATOR_TOKEN);
+        forwardUrl = "http://" + config.self().host() + ":" + config.self().forwardPort();
     }
 
     @AfterAll
@@ -125,6 +128,27 @@ class NodeTest {
         assertThat(status.path("id").asText()).isEqualTo("only");
         assertThat(status.has("load")).isTrue();
         assertThat(status.path("safeToStop").asBoolean()).isFalse();
+    }
+
+    @Test
+    void restoresThePolicyOfALostClusterOrAnEarlierRelease() {
+        String path = "/v1/cluster/policy";
+        JsonNode current = operator.get(path).getJson();
+        ObjectNode backup = current.deepCopy();
+        backup.put("version", 1000).withObject("policy").remove(List.of("issuers", "uniformOrigins"));
+
+        JsonNode restored = operator.send("PUT", path, backup.toString()).getJson();
+
+        assertThat(restored.get("policy")).isEqualTo(current.get("policy"));
+        await().untilAsserted(() -> assertThat(operator.get(path).getJson()).isEqualTo(restored));
+    }
+
+    /** While the operator token changes, the asking node has another one. */
+    @Test
+    void reportsItsLoadToOtherNodesWithoutAToken() {
+        operator.withToken(null).get("/v1/node").assertProblem(ErrorCode.INVALID_TOKEN, "Authorization");
+
+        assertThat(new ApiClient(forwardUrl, null).get("/v1/node").status()).isEqualTo(200);
     }
 
     @Test

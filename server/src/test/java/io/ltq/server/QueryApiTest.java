@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
@@ -170,6 +171,35 @@ class QueryApiTest {
         Reply wrongMethod = CLIENT.send("PUT", "/v1/queries/unknown", "");
         wrongMethod.assertProblem(ErrorCode.METHOD_NOT_ALLOWED, "PUT");
         assertThat(wrongMethod.getHeader("Allow")).contains("DELETE", "GET");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://other.example, cross-site, text/plain, 403",
+        "https://other.example, same-site, text/plain, 403",
+        "http://other.example, , text/plain, 403",
+        "null, , application/x-www-form-urlencoded, 403",
+        "https://app.example, cross-site, text/plain, 201",
+        "https://proxy.example, same-origin, text/plain, 201",
+        "http://proxy.example, , application/json, 201"
+    })
+    void startsNoQueryForAForeignPage(String origin, String site, String contentType, int expectedStatus) {
+        List<String> headers = new ArrayList<>(List.of("Origin", origin, "Content-Type", contentType));
+        if (site != null) {
+            headers.addAll(List.of("Sec-Fetch-Site", site));
+        }
+        String body = Json.MAPPER.valueToTree(selectValues("1").build()).toString();
+
+        Reply reply = CLIENT.withToken(null).send("POST", "/v1/queries", body, headers.toArray(String[]::new));
+
+        assertThat(reply.status()).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void startsNoQueryForAnImageOfAForeignPage() {
+        CLIENT.withToken(null)
+                .get("/sparql?query=ASK%7B%7D", "Sec-Fetch-Site", "cross-site")
+                .assertProblem(ErrorCode.FORBIDDEN, "--cors-origin");
     }
 
     @Test

@@ -30,7 +30,7 @@ final class PolicyCommand implements Callable<Integer> {
             names = "--apply",
             paramLabel = "FILE",
             description =
-                    "Apply an edited copy of this command's output. Refused if its version is no longer the current one.")
+                    "Apply an edited copy of this command's output. Refused if its version is older than the cluster's.")
     private @Nullable Path policyFile;
 
     @Override

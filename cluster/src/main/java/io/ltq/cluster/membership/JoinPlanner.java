@@ -19,8 +19,8 @@ record JoinPlanner(Member self, FetchPolicy startupPolicy, MembershipConfig conf
         List<Registration> others = view.listRegistrations().stream()
                 .filter(other -> !other.hasAddressOf(self))
                 .toList();
-        boolean newPolicy = !view.policy().policy().equals(startupPolicy)
-                && !view.replacedPolicies().contains(startupPolicy);
+        boolean newPolicy = !view.policy().policy().isEquivalentTo(startupPolicy)
+                && view.replacedPolicies().stream().noneMatch(startupPolicy::isEquivalentTo);
         List<Registration> conflicts = others.stream()
                 .filter(other -> newPolicy || hasOwnNodeId(other))
                 .toList();

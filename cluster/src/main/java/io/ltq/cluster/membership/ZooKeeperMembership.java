@@ -245,8 +245,8 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         }
         if (!view.policy().equals(policy)) {
             policy = view.policy();
-            if (!policy.policy().equals(settings.startupPolicy())
-                    && view.replacedPolicies().contains(settings.startupPolicy())) {
+            if (!policy.policy().isEquivalentTo(settings.startupPolicy())
+                    && view.replacedPolicies().stream().anyMatch(settings.startupPolicy()::isEquivalentTo)) {
                 LOG.warn("An operator has replaced this node's pod options with {}; update its configuration", policy);
             }
         }

@@ -236,6 +236,17 @@ class MembershipProtocolTest {
     }
 
     @Test
+    void runningClusterAcceptsItsOptionsInAnotherOrder() {
+        restartAllNodes(POLICY.withIssuers(List.of("https://a.example", "https://b.example")));
+
+        SimulatedNode joining =
+                cluster.startNode(5, POLICY.withIssuers(List.of("https://b.example", "https://a.example")));
+        cluster.runUntilSettled();
+
+        assertThat(joining.getJoinFuture()).isCompleted();
+    }
+
+    @Test
     void runningClusterRefusesOtherOptionsAndDuplicateNodeId() {
         SimulatedNode otherOptions = cluster.startNode(5, OTHER_POLICY);
         SimulatedNode duplicate = cluster.startNode(6, "node-1", POLICY);

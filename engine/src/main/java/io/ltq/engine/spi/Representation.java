@@ -1,5 +1,7 @@
 package io.ltq.engine.spi;
 
+import java.util.List;
+
 /**
  * Which representation of a URL a request asks for. The requested URL names it in its fragment, which is never sent, so
  * routing, replay and the executor's caches tell representations apart without knowing of them.
@@ -19,7 +21,18 @@ public enum Representation {
     ANY("#any", "*/*"),
 
     /** A remote JSON-LD context. Its body is returned whatever its media type, unless it links to a JSON-LD alternate. */
-    JSON_LD_CONTEXT("#context", "application/ld+json,application/json;q=0.9,*/*;q=0.1");
+    JSON_LD_CONTEXT("#context", "application/ld+json,application/json;q=0.9,*/*;q=0.1"),
+
+    /** An issuer's discovery document or key set. Its body is returned whatever its media type. */
+    ISSUER_METADATA("#issuer", "application/json,*/*;q=0.1"),
+
+    /**
+     * The response of a token endpoint to a POST of client credentials (RFC 6749, section 4.4). The session's credential is
+     * of the type {@code dpop}: its token is the value for Basic authentication, and the issued token is bound to its key.
+     */
+    TOKEN_GRANT("#grant", "application/json");
+
+    private static final List<Representation> QUALIFIED = List.of(JSON_LD_CONTEXT, ANY, ISSUER_METADATA, TOKEN_GRANT);
 
     private final String fragment;
     private final String acceptHeader;
@@ -31,10 +44,16 @@ public enum Representation {
 
     /** Returns the representation that {@code requestedUrl} names. */
     public static Representation ofUrl(String requestedUrl) {
-        if (requestedUrl.endsWith(JSON_LD_CONTEXT.fragment)) {
-            return JSON_LD_CONTEXT;
+        for (Representation representation : QUALIFIED) {
+            if (requestedUrl.endsWith(representation.fragment)) {
+                return representation;
+            }
         }
-        return requestedUrl.endsWith(ANY.fragment) ? ANY : RDF;
+        return RDF;
+    }
+
+    public boolean isIssuerResponse() {
+        return this == ISSUER_METADATA || this == TOKEN_GRANT;
     }
 
     /** Returns the URL that requests this representation of {@code url}, which has no fragment. */

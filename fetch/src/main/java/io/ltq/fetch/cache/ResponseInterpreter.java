@@ -69,7 +69,7 @@ public final class ResponseInterpreter {
             if (findContextAlternate(url, head) != null) {
                 return false;
             }
-        } else if (!contentType.equals(lastRdfContentType)) {
+        } else if (!url.representation().isIssuerResponse() && !contentType.equals(lastRdfContentType)) {
             if (RdfSyntax.findByContentType(contentType) == null) {
                 return false;
             }

@@ -10,6 +10,7 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.http.Sha256;
+import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -60,12 +61,17 @@ public final class AccessToken {
     }
 
     /**
-     * Returns the fields that authorize one GET of {@code url}, or null if the proof was signed ahead and is used or too
+     * Returns the fields that authorize one request for {@code url}, or null if the proof was signed ahead and is used or too
      * old. The caller then needs another token from {@link Credential#requestToken}.
      */
     public @Nullable List<HeaderField> createHeaderFields(DocumentUrl url) {
         if (signer == null) {
             return bearerFields;
+        }
+        if (TokenGrant.isRequestedBy(url)) {
+            return List.of(
+                    new HeaderField(HeaderField.Name.AUTHORIZATION, "Basic " + getValue()),
+                    signer.createProof("POST", url, null));
         }
         if (signedProof == null) {
             return List.of(authorization, createProof("GET", url));
@@ -79,13 +85,17 @@ public final class AccessToken {
 
     /**
      * Learns from the response to a request with {@code sentFields} what the server expects in a proof. Returns whether
-     * it is a 401 that the next proof may overcome.
+     * it is a refusal that the next proof may overcome.
      */
     public boolean acceptChallenge(DocumentUrl url, List<HeaderField> sentFields, ResponseHead head) {
         if (signer == null) {
             return false;
         }
         boolean hasNonce = signer.storeNonce(url, head.getField(ResponseHead.Field.DPOP_NONCE));
+        if (TokenGrant.isRequestedBy(url)) {
+            // A token endpoint demands a nonce in the body of a 400, which is not read.
+            return hasNonce && head.getStatus() == HttpResponseStatus.BAD_REQUEST.code();
+        }
         if (head.getStatus() != HttpResponseStatus.UNAUTHORIZED.code()) {
             return false;
         }
@@ -101,7 +111,7 @@ public final class AccessToken {
                         .orElseThrow());
     }
 
-    String getValue() {
+    private String getValue() {
         return authorization.getValue().split(" ", 2)[1];
     }
 

@@ -21,7 +21,7 @@ public record Credential(
     }
 
     /**
-     * Returns the token for one GET of {@code url}. The future is complete unless the issuer must be asked or the key is
+     * Returns the token for one GET of {@code url}. The future is complete unless the key is
      * too expensive for an event loop. Call it before taking a permit, so that the wait delays no other user.
      *
      * @param user who is charged for an expensive signature
@@ -29,7 +29,6 @@ public record Credential(
      */
     public CompletableFuture<AccessToken> requestToken(DocumentUrl url, String user, BooleanSupplier isCancelled) {
         CompletableFuture<AccessToken> issued = tokenSource.getToken();
-        // Only a key that the user brought can be expensive, and its token needs no request.
         AccessToken token = issued.isDone() && !issued.isCompletedExceptionally() ? issued.join() : null;
         return token != null && token.hasExpensiveProofs()
                 ? signingPool.signProof(token, url, user, isCancelled)

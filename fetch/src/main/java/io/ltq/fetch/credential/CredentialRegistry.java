@@ -7,10 +7,10 @@ import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
-import io.ltq.fetch.http.IssuerHttpClient;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Prepares credentials, and keeps keys, nonces and issued tokens in memory between a user's queries. Thread-safe. */
+/** Prepares credentials, and keeps keys and nonces in memory between a user's queries. Thread-safe. */
 public final class CredentialRegistry {
     private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
@@ -19,14 +19,10 @@ public final class CredentialRegistry {
 
     private record CachedSource(TokenSource source, int byteCount) {}
 
-    private final IssuerHttpClient issuerClient;
-    private final TimeSource timeSource;
     private final Cache<CredentialScope, CachedSource> tokenSources;
     private final SigningPool signingPool;
 
-    public CredentialRegistry(IssuerHttpClient issuerClient, TimeSource timeSource) {
-        this.issuerClient = issuerClient;
-        this.timeSource = timeSource;
+    public CredentialRegistry(TimeSource timeSource) {
         signingPool = SigningPool.create(timeSource);
         tokenSources = Caffeine.newBuilder()
                 .maximumWeight(MAX_CACHE_BYTES)
@@ -48,12 +44,13 @@ public final class CredentialRegistry {
             ProofKey.parseKey(dpop.privateJwk()).signBytes(new byte[1]);
         } else if (credential instanceof PodCredential.ClientCredentials client) {
             TokenEndpointClient.getDiscoveryUrl(client);
+            TokenEndpointClient.createAuthentication(client, Map.of());
         }
     }
 
-    /** An invalid {@code credential} yields no token, so its requests fail as {@code credential_rejected}. */
+    /** An invalid {@code credential} yields no token, so its requests fail as {@code credential_rejected}. Client credentials count as withheld, since {@link ClientCredentialsFetcher} exchanges them. */
     public Credential prepareCredential(PodCredential credential) {
-        if (credential instanceof PodCredential.Withheld) {
+        if (credential instanceof PodCredential.Withheld || credential instanceof PodCredential.ClientCredentials) {
             return new Credential(
                     CredentialScope.ANONYMOUS,
                     null,
@@ -71,9 +68,7 @@ public final class CredentialRegistry {
                     scope,
                     null,
                     tokenSources
-                            .get(
-                                    scope,
-                                    key -> new CachedSource(createBoundSource(credential), estimateBytes(credential)))
+                            .get(scope, key -> createBoundSource((PodCredential.Dpop) credential))
                             .source(),
                     signingPool);
         } catch (LtqException e) {
@@ -86,20 +81,12 @@ public final class CredentialRegistry {
         return signingPool.getTotalNanos();
     }
 
-    /** A secret is retained as text and as a header value. An issued token is charged at its limit. */
-    private static int estimateBytes(PodCredential credential) {
-        int issuedLength = credential instanceof PodCredential.ClientCredentials ? PodCredential.MAX_TOKEN_LENGTH : 0;
-        return SOURCE_OVERHEAD_BYTES + 2 * (Json.encodeValue(credential).length + issuedLength);
-    }
-
-    private TokenSource createBoundSource(PodCredential credential) {
-        if (credential instanceof PodCredential.Dpop dpop) {
-            return createFixedSource(
-                    new AccessToken(dpop.token(), new ProofSigner(ProofKey.parseKey(dpop.privateJwk()))));
-        }
-        TokenEndpointClient endpoint = new TokenEndpointClient(
-                (PodCredential.ClientCredentials) credential, ProofKey.generateKey(), issuerClient::sendRequest);
-        return new RenewingTokenSource(endpoint::requestToken, timeSource);
+    /** The credential is retained as text and as header values. */
+    private CachedSource createBoundSource(PodCredential.Dpop dpop) {
+        ProofSigner signer = new ProofSigner(ProofKey.parseKey(dpop.privateJwk()));
+        return new CachedSource(
+                createFixedSource(new AccessToken(dpop.token(), signer)),
+                SOURCE_OVERHEAD_BYTES + 2 * Json.encodeValue(dpop).length);
     }
 
     private static TokenSource createFixedSource(AccessToken token) {

@@ -1,19 +1,18 @@
 package io.ltq.fetch.credential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.api.client.SignIn;
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.http.HeaderField;
-import io.ltq.fetch.http.IssuerHttpClient;
+import io.ltq.fetch.credential.TokenEndpointClient.Response;
+import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,15 +37,12 @@ public final class DpopSignIn implements SignIn {
 
     /** Obtains and renews tokens for a new key through {@code httpClient}. The secret goes only to the issuer. */
     public static DpopSignIn ofClientCredentials(PodCredential.ClientCredentials credentials, HttpClient httpClient) {
-        Map<String, Object> privateJwk = ProofKey.generateJwk().toJSONObject();
         TokenEndpointClient endpoint = new TokenEndpointClient(
-                credentials,
-                ProofKey.parseKey(privateJwk),
-                (url, fields, form) -> callIssuer(httpClient, url, fields, form));
-        TokenSource tokens = new RenewingTokenSource(endpoint::requestToken, TimeSource.SYSTEM);
+                credentials, (url, authentication) -> callIssuer(httpClient, url, authentication));
+        RenewingTokenSource tokens = new RenewingTokenSource(endpoint::requestToken, TimeSource.SYSTEM);
         return new DpopSignIn(() -> {
             try {
-                return new PodCredential.Dpop(tokens.getToken().join().getValue(), privateJwk);
+                return tokens.getToken().join();
             } catch (CompletionException e) {
                 throw e.getCause() instanceof LtqException refusal ? refusal : e;
             }
@@ -71,25 +67,42 @@ public final class DpopSignIn implements SignIn {
         return session.get();
     }
 
-    private static CompletableFuture<IssuerHttpClient.Response> callIssuer(
-            HttpClient httpClient, DocumentUrl url, List<HeaderField> fields, @Nullable String form) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(url.text())).header("Accept", "application/json");
-        fields.forEach(field -> request.header(field.getName().name(), field.getValue()));
-        if (form != null) {
-            request.header("Content-Type", "application/x-www-form-urlencoded")
-                    .POST(HttpRequest.BodyPublishers.ofString(form));
+    private static CompletableFuture<Response> callIssuer(
+            HttpClient httpClient, DocumentUrl url, PodCredential.@Nullable Dpop authentication) {
+        CompletableFuture<HttpResponse<byte[]>> response;
+        if (authentication == null) {
+            response = sendRequest(httpClient, HttpRequest.newBuilder(URI.create(url.text())));
+        } else {
+            ProofSigner signer = new ProofSigner(ProofKey.parseKey(authentication.privateJwk()));
+            AccessToken secret = new AccessToken(authentication.token(), signer);
+            response = postGrant(httpClient, url, secret).thenCompose(first -> {
+                String nonce = first.headers().firstValue("dpop-nonce").orElse(null);
+                return signer.storeNonce(url, nonce)
+                                && new String(first.body(), UTF_8).contains(ProofSigner.NONCE_ERROR)
+                        ? postGrant(httpClient, url, secret)
+                        : CompletableFuture.completedFuture(first);
+            });
         }
-        CompletableFuture<HttpResponse<byte[]>> exchange =
-                httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        return response.thenApply(received -> new Response(received.statusCode(), received.body()));
+    }
+
+    private static CompletableFuture<HttpResponse<byte[]>> postGrant(
+            HttpClient httpClient, DocumentUrl url, AccessToken secret) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url.text()))
+                .header("Content-Type", TokenGrant.CONTENT_TYPE)
+                .POST(HttpRequest.BodyPublishers.ofString(TokenGrant.FORM));
+        Objects.requireNonNull(secret.createHeaderFields(url))
+                .forEach(field -> request.header(field.getName().name(), field.getValue()));
+        return sendRequest(httpClient, request);
+    }
+
+    private static CompletableFuture<HttpResponse<byte[]>> sendRequest(
+            HttpClient httpClient, HttpRequest.Builder request) {
+        CompletableFuture<HttpResponse<byte[]>> exchange = httpClient.sendAsync(
+                request.header("Accept", "application/json").build(), HttpResponse.BodyHandlers.ofByteArray());
         // The timeout of an HttpRequest would end at the response's headers.
         return exchange.copy()
-                .orTimeout(IssuerHttpClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((response, failure) -> exchange.cancel(true))
-                .thenApply(response -> {
-                    HttpHeaders headers = new DefaultHttpHeaders();
-                    response.headers().map().forEach(headers::add);
-                    return new IssuerHttpClient.Response(response.statusCode(), headers, response.body());
-                });
+                .orTimeout(TokenEndpointClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((response, failure) -> exchange.cancel(true));
     }
 }

@@ -65,10 +65,6 @@ final class ProofKey {
         }
     }
 
-    static ProofKey generateKey() {
-        return parseKey(generateJwk().toJSONObject());
-    }
-
     static ECKey generateJwk() {
         try {
             return new ECKeyGenerator(Curve.P_256).generate();

@@ -1,15 +1,17 @@
 package io.ltq.fetch.credential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ProofSigner {
     static final String NONCE_ERROR = "use_dpop_nonce";
 
-    private static final int MAX_ORIGIN_COUNT = 4096;
+    private static final int ENTRY_OVERHEAD_BYTES = 250;
     private static final Pattern NONCE = Pattern.compile("[!-~]{1,512}");
 
     /** The escapes that {@link URLEncoder} writes and {@code encodeURIComponent} does not. */
@@ -32,9 +34,27 @@ final class ProofSigner {
 
     private static final ThreadLocal<ProofEncoder> ENCODER = ThreadLocal.withInitial(ProofEncoder::new);
 
+    /** What {@code origin} expects in the proofs of the signer {@code signerId}. */
+    private record Audience(long signerId, String origin) {}
+
+    private record Expectation(@Nullable String nonce, boolean encodesSegments) {
+        static final Expectation NONE = new Expectation(null, false);
+    }
+
+    /** One table for all signers bounds their total. A forgotten entry costs one more request. */
+    private static final Cache<Audience, Expectation> EXPECTATIONS = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
+            .<Audience, Expectation>weigher((audience, expectation) -> ENTRY_OVERHEAD_BYTES
+                    + audience.origin().length()
+                    + (expectation.nonce() == null ? 0 : expectation.nonce().length()))
+            .executor(Runnable::run)
+            .build();
+
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
     private final ProofKey key;
-    private final Map<String, String> noncesByOrigin = new ConcurrentHashMap<>();
-    private final Set<String> encodingOrigins = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasExpectations;
 
     ProofSigner(ProofKey key) {
         this.key = key;
@@ -46,12 +66,13 @@ final class ProofSigner {
 
     /** Returns a new proof; {@code tokenHash} is null in a request for a token. */
     HeaderField createProof(String method, DocumentUrl url, @Nullable String tokenHash) {
-        String nonce = noncesByOrigin.isEmpty() ? null : noncesByOrigin.get(url.getOrigin());
-        String claimedUrl = !encodingOrigins.isEmpty() && encodingOrigins.contains(url.getOrigin())
-                ? encodeSegments(url)
-                : url.getTextWithoutQuery();
+        Expectation expectation = requireNonNullElse(
+                hasExpectations ? EXPECTATIONS.getIfPresent(new Audience(id, url.getOrigin())) : null,
+                Expectation.NONE);
+        String claimedUrl = expectation.encodesSegments() ? encodeSegments(url) : url.getTextWithoutQuery();
         return new HeaderField(
-                HeaderField.Name.DPOP, ENCODER.get().encodeProof(key, method, claimedUrl, tokenHash, nonce));
+                HeaderField.Name.DPOP,
+                ENCODER.get().encodeProof(key, method, claimedUrl, tokenHash, expectation.nonce()));
     }
 
     /** Stores {@code nonce} for the origin of {@code url} and returns whether it is usable. */
@@ -59,8 +80,7 @@ final class ProofSigner {
         if (nonce == null || !NONCE.matcher(nonce).matches()) {
             return false;
         }
-        limitSize(noncesByOrigin.keySet());
-        noncesByOrigin.put(url.getOrigin(), nonce);
+        updateExpectation(url, known -> new Expectation(nonce, known.encodesSegments()));
         return true;
     }
 
@@ -70,20 +90,18 @@ final class ProofSigner {
         if (encodedUrl.equals(url.getTextWithoutQuery())) {
             return false;
         }
-        if (encodedUrl.equals(ProofEncoder.decodeUrl(rejectedProof.getValue()))) {
-            encodingOrigins.remove(url.getOrigin());
-        } else {
-            limitSize(encodingOrigins);
-            encodingOrigins.add(url.getOrigin());
-        }
+        boolean wasEncoded = encodedUrl.equals(ProofEncoder.decodeUrl(rejectedProof.getValue()));
+        updateExpectation(url, known -> new Expectation(known.nonce(), !wasEncoded));
         return true;
     }
 
-    /** A forgotten origin costs one more request. */
-    private static void limitSize(Set<String> origins) {
-        if (origins.size() >= MAX_ORIGIN_COUNT) {
-            origins.clear();
-        }
+    private void updateExpectation(DocumentUrl url, UnaryOperator<Expectation> change) {
+        hasExpectations = true;
+        EXPECTATIONS
+                .asMap()
+                .compute(
+                        new Audience(id, url.getOrigin()),
+                        (audience, known) -> change.apply(requireNonNullElse(known, Expectation.NONE)));
     }
 
     private static String encodeSegments(DocumentUrl url) {

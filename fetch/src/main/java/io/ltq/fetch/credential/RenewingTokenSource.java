@@ -2,6 +2,7 @@ package io.ltq.fetch.credential;
 
 import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
 
+import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient.Grant;
 import java.util.concurrent.CompletableFuture;
@@ -9,15 +10,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds an issued token and requests the next one before it expires, one request at a time. Until it expires or a pod
- * rejects it, the token stays in use, also while the issuer is slow or failing. Thread-safe.
+ * Holds an issued token and requests the next one before it expires, one request at a time. Until it expires or has a
+ * successor, the token stays in use, also while the issuer is slow or failing. Thread-safe; no method blocks.
  */
-final class RenewingTokenSource implements TokenSource {
+final class RenewingTokenSource {
 
     private final Supplier<CompletableFuture<Grant>> issuer;
     private final TimeSource timeSource;
-    private @Nullable CompletableFuture<AccessToken> latestRequest;
-    private @Nullable CompletableFuture<AccessToken> issuedToken;
+    private @Nullable CompletableFuture<PodCredential.Dpop> latestRequest;
+    private @Nullable CompletableFuture<PodCredential.Dpop> issuedToken;
     private long expiresAtNanos;
     private long renewAtNanos;
     private long nextReplacementNanos;
@@ -28,40 +29,42 @@ final class RenewingTokenSource implements TokenSource {
         nextReplacementNanos = timeSource.getNanos();
     }
 
-    @Override
-    public synchronized CompletableFuture<AccessToken> getToken() {
+    /** Returns the current token. The future fails as the issuer's has. */
+    synchronized CompletableFuture<PodCredential.Dpop> getToken() {
         long nowNanos = timeSource.getNanos();
         if (latestRequest == null || (latestRequest.isDone() && nowNanos - renewAtNanos >= 0)) {
-            latestRequest = issuer.get()
-                    .whenComplete((grant, error) -> recordGrant(grant, nowNanos))
-                    .thenApply(Grant::token);
+            latestRequest = requestToken(nowNanos);
         }
         return issuedToken != null && nowNanos - expiresAtNanos < 0 ? issuedToken : latestRequest;
     }
 
-    @Override
-    public synchronized boolean replaceToken(AccessToken rejected) {
-        if (issuedToken == null || !rejected.equals(issuedToken.join())) {
-            return true;
+    /** Returns a token for the request at which one pod has rejected {@code rejected}; the same if there is no other. */
+    synchronized CompletableFuture<PodCredential.Dpop> replaceToken(PodCredential.Dpop rejected) {
+        if (latestRequest == null || issuedToken == null || !rejected.equals(issuedToken.join())) {
+            return getToken();
         }
         long nowNanos = timeSource.getNanos();
-        if (nowNanos - nextReplacementNanos < 0) {
-            return false;
-        }
         // A pod that answers 401 to every token must not flood the issuer.
-        nextReplacementNanos = nowNanos + BACKOFF_NANOS;
-        issuedToken = null;
-        renewAtNanos = nowNanos;
-        return true;
+        if (latestRequest.isDone() && nowNanos - nextReplacementNanos >= 0) {
+            nextReplacementNanos = nowNanos + BACKOFF_NANOS;
+            latestRequest = requestToken(nowNanos);
+        }
+        return latestRequest;
+    }
+
+    private CompletableFuture<PodCredential.Dpop> requestToken(long nowNanos) {
+        return issuer.get()
+                .whenComplete((grant, error) -> recordGrant(grant, nowNanos))
+                .thenApply(Grant::token);
     }
 
     private synchronized void recordGrant(@Nullable Grant grant, long requestedAtNanos) {
-        if (grant == null) {
-            renewAtNanos = timeSource.getNanos() + BACKOFF_NANOS;
-        } else {
+        if (grant != null) {
             issuedToken = CompletableFuture.completedFuture(grant.token());
             expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();
             renewAtNanos = requestedAtNanos + grant.lifetimeNanos() / 4 * 3;
+        } else if (issuedToken == null || timeSource.getNanos() - renewAtNanos >= 0) {
+            renewAtNanos = timeSource.getNanos() + BACKOFF_NANOS;
         }
     }
 }

@@ -9,58 +9,60 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
-import io.ltq.fetch.http.HeaderField;
-import io.ltq.fetch.http.IssuerHttpClient.Response;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Base64;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exchanges client credentials for a DPoP-bound token (RFC 6749, section 4.4) at the issuer's token endpoint. */
-final class TokenEndpointClient {
+/** Exchanges client credentials for a token that is bound to a new key (RFC 6749, section 4.4). Thread-safe. */
+public final class TokenEndpointClient {
+    /** How long an issuer may take to answer. */
+    public static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Logger LOG = LoggerFactory.getLogger(TokenEndpointClient.class);
-    private static final String GRANT_FORM = "grant_type=client_credentials&scope=webid";
     private static final int DEFAULT_LIFETIME_SECONDS = 300;
+    private static final int MAX_RESPONSE_BYTES = 256 << 10;
 
-    record Grant(AccessToken token, long lifetimeNanos) {}
+    /** {@code lifetimeNanos} counts from the start of {@link #requestToken}, and so includes its waits. */
+    record Grant(PodCredential.Dpop token, long lifetimeNanos) {}
 
-    /** Sends a GET, or a POST if there is a {@code form}. */
+    record Response(int status, byte[] body) {}
+
+    /** Requests the {@link Representation} of {@code url}, and answers a demand for a nonce. */
     interface IssuerCalls {
-        CompletableFuture<Response> sendRequest(DocumentUrl url, List<HeaderField> fields, @Nullable String form);
+        CompletableFuture<Response> sendRequest(DocumentUrl url, PodCredential.@Nullable Dpop authentication);
     }
 
     /** Its message quotes nothing that the issuer sent, so it is safe to log. */
-    private static final class GrantException extends RuntimeException {
+    static final class GrantException extends LtqException {
         private static final long serialVersionUID = 1;
 
-        GrantException(String message) {
-            super(message);
+        GrantException(ErrorCode code, String detail) {
+            super(code, detail);
+        }
+
+        GrantException(String detail) {
+            this(ErrorCode.INVALID_TOKEN, detail);
         }
     }
 
     private final IssuerCalls client;
     private final DocumentUrl discoveryUrl;
-    private final HeaderField clientAuthorization;
-    private final ProofSigner issuerSigner;
+    private final PodCredential.Dpop authentication;
 
-    /** An issuer's nonce is not valid at its origin's pods. */
-    private final ProofSigner podSigner;
-
-    TokenEndpointClient(PodCredential.ClientCredentials credentials, ProofKey key, IssuerCalls client) {
-        issuerSigner = new ProofSigner(key);
-        podSigner = new ProofSigner(key);
+    TokenEndpointClient(PodCredential.ClientCredentials credentials, IssuerCalls client) {
         this.client = client;
         discoveryUrl = getDiscoveryUrl(credentials);
-        String secret = URLEncoder.encode(credentials.clientId(), UTF_8) + ":"
-                + URLEncoder.encode(credentials.clientSecret(), UTF_8);
-        clientAuthorization = new HeaderField(
-                HeaderField.Name.AUTHORIZATION, "Basic " + Base64.getEncoder().encodeToString(secret.getBytes(UTF_8)));
+        authentication =
+                createAuthentication(credentials, ProofKey.generateJwk().toJSONObject());
     }
 
     static DocumentUrl getDiscoveryUrl(PodCredential.ClientCredentials credentials) {
@@ -71,27 +73,26 @@ final class TokenEndpointClient {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "podCredential.issuer must be an http(s) URL without query or fragment");
         }
-        return url;
+        return new DocumentUrl(url.text(), url.pathStart(), Representation.ISSUER_METADATA);
     }
 
+    /** Returns the credential of a request for a {@link Representation#TOKEN_GRANT}, or throws {@code invalid_request}. */
+    static PodCredential.Dpop createAuthentication(
+            PodCredential.ClientCredentials credentials, Map<String, Object> privateJwk) {
+        String secret = URLEncoder.encode(credentials.clientId(), UTF_8) + ":"
+                + URLEncoder.encode(credentials.clientSecret(), UTF_8);
+        return new PodCredential.Dpop(Base64.getEncoder().encodeToString(secret.getBytes(UTF_8)), privateJwk);
+    }
+
+    /** The future fails with {@code invalid_token}, or with the code of a {@link GrantException} of the client. */
     CompletableFuture<Grant> requestToken() {
-        return client.sendRequest(discoveryUrl, List.of(), null)
+        return client.sendRequest(discoveryUrl, null)
                 .thenApply(TokenEndpointClient::readTokenEndpoint)
-                .thenCompose(endpoint -> postGrant(endpoint, true))
+                .thenCompose(endpoint -> client.sendRequest(endpoint, authentication))
                 .thenApply(this::readGrant)
                 .exceptionally(error -> {
                     throw reportFailure(requireNonNullElse(error.getCause(), error));
                 });
-    }
-
-    private CompletableFuture<Response> postGrant(DocumentUrl endpoint, boolean mayRetry) {
-        List<HeaderField> fields = List.of(clientAuthorization, issuerSigner.createProof("POST", endpoint, null));
-        return client.sendRequest(endpoint, fields, GRANT_FORM).thenCompose(response -> {
-            boolean nonceRequired =
-                    issuerSigner.storeNonce(endpoint, response.headers().get("dpop-nonce"))
-                            && new String(response.body(), UTF_8).contains(ProofSigner.NONCE_ERROR);
-            return nonceRequired && mayRetry ? postGrant(endpoint, false) : CompletableFuture.completedFuture(response);
-        });
     }
 
     private static DocumentUrl readTokenEndpoint(Response response) {
@@ -100,7 +101,7 @@ final class TokenEndpointClient {
         if (endpoint == null) {
             throw new GrantException("the discovery document has no valid token_endpoint");
         }
-        return endpoint;
+        return new DocumentUrl(endpoint.text(), endpoint.pathStart(), Representation.TOKEN_GRANT);
     }
 
     private Grant readGrant(Response response) {
@@ -109,15 +110,18 @@ final class TokenEndpointClient {
         if (!grant.path("token_type").asText().equalsIgnoreCase("DPoP")) {
             throw new GrantException("token_type is not DPoP");
         }
-        // Validates the token as a header value.
-        String token = new PodCredential.Bearer(grant.path("access_token").asText()).token();
         int lifetimeSeconds = Math.max(1, grant.path("expires_in").asInt(DEFAULT_LIFETIME_SECONDS));
-        return new Grant(new AccessToken(token, podSigner), SECONDS.toNanos(lifetimeSeconds));
+        return new Grant(
+                new PodCredential.Dpop(grant.path("access_token").asText(), authentication.privateJwk()),
+                SECONDS.toNanos(lifetimeSeconds));
     }
 
     private static JsonNode readJson(Response response, String requestName) {
         if (response.status() != HttpResponseStatus.OK.code()) {
             throw new GrantException("the " + requestName + " request got HTTP status " + response.status());
+        }
+        if (response.body().length > MAX_RESPONSE_BYTES) {
+            throw new GrantException("the " + requestName + " response exceeds " + MAX_RESPONSE_BYTES + " bytes");
         }
         try {
             return Json.MAPPER.readTree(response.body());
@@ -127,11 +131,11 @@ final class TokenEndpointClient {
     }
 
     private LtqException reportFailure(Throwable error) {
-        String cause = error instanceof GrantException
-                ? error.getMessage()
-                : error.getClass().getSimpleName();
-        LOG.info("No token from issuer {}: {}", discoveryUrl.getOrigin(), cause);
+        GrantException cause = error instanceof GrantException known
+                ? known
+                : new GrantException(error.getClass().getSimpleName());
+        LOG.info("No token from issuer {}: {}", discoveryUrl.getOrigin(), cause.getDetail());
         return new LtqException(
-                ErrorCode.INVALID_TOKEN, "no token from issuer " + discoveryUrl.getOrigin() + ": " + cause);
+                cause.getCode(), "no token from issuer " + discoveryUrl.getOrigin() + ": " + cause.getDetail());
     }
 }

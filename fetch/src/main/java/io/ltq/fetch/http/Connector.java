@@ -22,8 +22,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 
 /**
@@ -85,14 +83,6 @@ public final class Connector implements AutoCloseable {
             }
         });
         return attempt.result;
-    }
-
-    /** Fails {@code future} with a {@link TimeoutException}, on the event loop, unless it completes in time. */
-    <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> future, long timeoutNanos) {
-        Future<?> timer = eventLoop.schedule(
-                () -> future.completeExceptionally(new TimeoutException()), timeoutNanos, NANOSECONDS);
-        future.whenComplete((value, error) -> timer.cancel(false));
-        return future;
     }
 
     @Override

@@ -18,6 +18,8 @@ public final class HeaderField {
         ACCEPT("accept", 19),
         ACCEPT_ENCODING("accept-encoding", 16),
         AUTHORIZATION("authorization", 23),
+        CONTENT_LENGTH("content-length", 28),
+        CONTENT_TYPE("content-type", 31),
         DPOP("dpop", 0),
         IF_NONE_MATCH("if-none-match", 41),
         USER_AGENT("user-agent", 58);

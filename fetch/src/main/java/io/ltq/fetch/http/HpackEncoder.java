@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes GET requests (RFC 7541) without hashing or Huffman-coding a token: the dynamic table is searched by object
+ * Encodes request heads (RFC 7541) without hashing or Huffman-coding a token: the dynamic table is searched by object
  * identity. The requests of one visit to a pod follow each other, so all but the first send their token as one byte.
  */
 final class HpackEncoder {
@@ -19,6 +19,7 @@ final class HpackEncoder {
 
     private static final int ENTRY_OVERHEAD_BYTES = 32;
     private static final int METHOD_GET_INDEX = 2;
+    private static final int METHOD_POST_INDEX = 3;
     private static final int PATH_INDEX = 4;
     private static final int SCHEME_HTTP_INDEX = 6;
     private static final int SCHEME_HTTPS_INDEX = 7;
@@ -61,7 +62,9 @@ final class HpackEncoder {
             writeInteger(TABLE_SIZE_UPDATE, 5, capacityBytes, output);
             capacityChanged = false;
         }
-        output.writeByte(INDEXED | METHOD_GET_INDEX).writeByte(INDEXED | schemeIndex);
+        boolean isGrant = TokenGrant.isRequestedBy(url);
+        output.writeByte(INDEXED | (isGrant ? METHOD_POST_INDEX : METHOD_GET_INDEX))
+                .writeByte(INDEXED | schemeIndex);
         encodeField(authority, output);
         output.writeByte(LITERAL_WITHOUT_INDEXING | PATH_INDEX);
         writeInteger(0, 7, url.text().length() - url.pathStart(), output);
@@ -69,6 +72,9 @@ final class HpackEncoder {
         encodeField(HeaderField.getAcceptField(url.representation()), output);
         encodeFields(HeaderField.COMMON_FIELDS, output);
         encodeFields(fields, output);
+        if (isGrant) {
+            encodeFields(TokenGrant.FIELDS, output);
+        }
     }
 
     private void encodeFields(List<HeaderField> fields, ByteBuf output) {

@@ -20,6 +20,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
     private static final long MIN_DELAYED_ACK_NANOS = MILLISECONDS.toNanos(35);
     private static final int CRLF = ('\r' << 8) | '\n';
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
+    private static final byte[] GRANT_METHOD = "POST ".getBytes(US_ASCII);
 
     private final byte[] commonHead;
     private final Http1Parser parser;
@@ -185,12 +186,17 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     private ByteBuf encodeRequest(Exchange exchange) {
         ByteBuf request = channel.alloc().ioBuffer(2048);
-        request.writeBytes(METHOD);
+        boolean isGrant = TokenGrant.isRequestedBy(exchange.getUrl());
+        request.writeBytes(isGrant ? GRANT_METHOD : METHOD);
         PodHttpClient.writeTarget(exchange.getUrl(), request);
         request.writeBytes(commonHead);
         writeField(HeaderField.getAcceptField(exchange.getUrl().representation()), request);
         for (HeaderField field : exchange.getHeaderFields()) {
             writeField(field, request);
+        }
+        if (isGrant) {
+            TokenGrant.FIELDS.forEach(field -> writeField(field, request));
+            return TokenGrant.writeForm(request.writeShort(CRLF));
         }
         return request.writeShort(CRLF);
     }

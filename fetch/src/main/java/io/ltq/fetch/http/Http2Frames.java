@@ -7,7 +7,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 
-/** Writes the few frames (RFC 9113, section 6) that a client needs if it sends only GET requests. */
+/** Writes the few frames (RFC 9113, section 6) that a client needs if it sends only GET requests and {@link TokenGrant}s. */
 final class Http2Frames {
     /** The connection's window never slows a server: a blocked stream must not delay the others. */
     static final int WINDOW_BYTES = 1 << 30;
@@ -48,10 +48,20 @@ final class Http2Frames {
                 .writeInt((int) Http2Error.CANCEL.code());
     }
 
-    /** Writes a HEADERS frame that ends its stream, and CONTINUATION frames if the block does not fit in it. */
+    /** A grant's form is far smaller than the windows that servers keep open, so no flow control is needed. */
     static void writeRequest(int streamId, Exchange exchange, HpackEncoder encoder, ByteBuf output) {
+        boolean isGrant = TokenGrant.isRequestedBy(exchange.getUrl());
+        writeHead(streamId, exchange, isGrant ? 0 : Http2Flags.END_STREAM, encoder, output);
+        if (isGrant) {
+            writeFrameHeader(TokenGrant.FORM.length(), Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, output);
+            TokenGrant.writeForm(output);
+        }
+    }
+
+    /** Writes a HEADERS frame with {@code endFlag}, and CONTINUATION frames if the block does not fit in it. */
+    private static void writeHead(int streamId, Exchange exchange, int endFlag, HpackEncoder encoder, ByteBuf output) {
         int frameStart = output.writerIndex();
-        writeFrameHeader(0, Http2FrameTypes.HEADERS, Http2Flags.END_STREAM | Http2Flags.END_HEADERS, streamId, output);
+        writeFrameHeader(0, Http2FrameTypes.HEADERS, endFlag | Http2Flags.END_HEADERS, streamId, output);
         int blockStart = output.writerIndex();
         encoder.encodeRequest(exchange.getUrl(), exchange.getHeaderFields(), output);
         int blockLength = output.writerIndex() - blockStart;
@@ -63,8 +73,7 @@ final class Http2Frames {
         output.writerIndex(frameStart);
         for (int offset = 0; offset < blockLength; offset += MAX_PAYLOAD_BYTES) {
             int length = Math.min(MAX_PAYLOAD_BYTES, blockLength - offset);
-            int flags = (offset == 0 ? Http2Flags.END_STREAM : 0)
-                    | (offset + length == blockLength ? Http2Flags.END_HEADERS : 0);
+            int flags = (offset == 0 ? endFlag : 0) | (offset + length == blockLength ? Http2Flags.END_HEADERS : 0);
             writeFrameHeader(
                     length,
                     offset == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION,

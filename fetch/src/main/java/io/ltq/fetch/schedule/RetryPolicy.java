@@ -27,6 +27,9 @@ final class RetryPolicy {
     private static final int UNAUTHORIZED = 401;
     private static final int SERVICE_UNAVAILABLE = 503;
 
+    /** An issuer's pause locks all its users out, so one 503 must not cause a long one. */
+    private static final long MAX_ISSUER_PAUSE_NANOS = SECONDS.toNanos(5);
+
     private static final Set<Failure.Kind> NETWORK_FAILURES = EnumSet.of(
             Failure.Kind.UNREACHABLE, Failure.Kind.PATH_FAILED, Failure.Kind.INTERRUPTED, Failure.Kind.REFUSED);
 
@@ -61,14 +64,16 @@ final class RetryPolicy {
         int status = head.getStatus();
         boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
         boolean isExpired = status < TOO_MANY_REQUESTS && renewals.isResponseToExpiredToken(request.token, head);
-        if ((status == UNAUTHORIZED || isExpired)
-                && (isChallenge || request.hasOutdatedCredential() || tryReplaceToken(request))) {
+        if (isChallenge || ((status == UNAUTHORIZED || isExpired) && request.hasOutdatedCredential())) {
             retryWaiters(request, Reason.CREDENTIAL_REJECTED, status);
             return true;
         }
         if (status == TOO_MANY_REQUESTS
                 || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null)) {
-            long requestedNanos = getRetryAfterNanos(head);
+            long requestedNanos = status == SERVICE_UNAVAILABLE
+                            && request.url.representation().isIssuerResponse()
+                    ? Math.min(getRetryAfterNanos(head), MAX_ISSUER_PAUSE_NANOS)
+                    : getRetryAfterNanos(head);
             pauses.startPause(
                     pod,
                     request,
@@ -156,11 +161,6 @@ final class RetryPolicy {
         } else {
             outcomes.retryWaiter(waiter, finalResult);
         }
-    }
-
-    private static boolean tryReplaceToken(PodRequest request) {
-        return request.credential != null
-                && request.credential.tokenSource().replaceToken(requireNonNull(request.token));
     }
 
     /** Retry-After is a number of seconds or an HTTP date (RFC 9110, section 10.2.3), which is on the server's clock. */

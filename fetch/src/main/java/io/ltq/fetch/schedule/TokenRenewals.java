@@ -8,10 +8,8 @@ import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.ResponseHead;
-import io.netty.handler.codec.DateFormatter;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +95,7 @@ final class TokenRenewals {
 
     /** Returns the latest time that the pod's clock may have shown. */
     private long getPodMillis(ResponseHead head) {
-        String value = head.getField(ResponseHead.Field.DATE);
-        Date date = value == null ? null : DateFormatter.parseHttpDate(value);
-        return date == null ? clock.getEpochMillis() : date.toInstant().toEpochMilli() + DATE_RESOLUTION_MS;
+        Instant date = head.getTime(ResponseHead.Field.DATE);
+        return date == null ? clock.getEpochMillis() : date.toEpochMilli() + DATE_RESOLUTION_MS;
     }
 }

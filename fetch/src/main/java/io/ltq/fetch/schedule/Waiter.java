@@ -14,6 +14,7 @@ import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
@@ -79,6 +80,7 @@ public final class Waiter {
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
+        requiresCredential = TokenGrant.isRequestedBy(url);
         locatePod(locator);
     }
 

@@ -20,7 +20,7 @@ final class ModelCluster {
 
     final World world;
     final ModelClock clock = new ModelClock();
-    final CredentialRegistry credentials = new CredentialRegistry(null, clock);
+    final CredentialRegistry credentials = new CredentialRegistry(clock);
 
     private final PodLocator locator;
     private final int hopMillis;

@@ -162,7 +162,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                         acceptedAtNanos + SECONDS.toNanos(10),
                         fetchTimeoutMs,
                         maxAgeSeconds),
-                bearer == null ? null : new CredentialRegistry(null, this).prepareCredential(bearer),
+                bearer == null ? null : new CredentialRegistry(this).prepareCredential(bearer),
                 (requestId, result) -> runAfter(0, () -> {
                     assertThat(demands.get(requestId).result)
                             .as("an earlier result")

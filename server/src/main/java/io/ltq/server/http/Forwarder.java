@@ -42,9 +42,9 @@ public final class Forwarder {
                 .relayResponse(connections.createRequest(member, options));
     }
 
-    /** Returns the body of a GET of {@code path} from {@code member}, on behalf of the sender of {@code call}. */
-    public Future<Buffer> fetchBody(ApiCall call, Member member, String path) {
-        return exchangeBodies(member, createRequestOptions(call).setURI(path), Buffer.buffer());
+    /** Returns the body of a GET of {@code path} from {@code member}, which this node sends on its own behalf. */
+    public Future<Buffer> fetchBody(Member member, String path) {
+        return exchangeBodies(member, new RequestOptions().setURI(path), Buffer.buffer());
     }
 
     /** Returns the body of the response to a POST that this node sends to {@code member} on its own behalf. */

@@ -40,7 +40,7 @@ public final class OperatorEndpoints {
     /** A {@link VersionedPolicy} whose missing fields can be told from defaults. */
     record PolicyUpdate(@Nullable Integer version, @Nullable FetchPolicy policy) {}
 
-    /** The other fields may be omitted, because their absence is safe. */
+    /** The other fields may be omitted: no origin is then uniform, and the issuers stay. */
     private static final List<String> REQUIRED_POLICY_FIELDS =
             List.of("podPatterns", "allowedOrigins", "bearerOrigins", "http2Origins", "allowedOriginsOnly");
 
@@ -71,7 +71,11 @@ public final class OperatorEndpoints {
     }
 
     public void addRoutes(Router router) {
-        router.get("/v1/node").handler(restrictToOperators(call -> call.sendJson(localLoad.get())));
+        // The node that asks has checked the operator. While operators change, the nodes' options differ.
+        router.get("/v1/node")
+                .handler(ApiCall.createHandler(call -> call.isForwarded()
+                        ? call.sendJson(localLoad.get())
+                        : authenticateOperator(call).compose(unused -> call.sendJson(localLoad.get()))));
         router.get("/v1/cluster").handler(restrictToOperators(this::sendClusterStatus));
         router.get("/v1/cluster/policy")
                 .handler(restrictToOperators(call -> call.sendJson(membership.getVersionedPolicy())));
@@ -79,9 +83,12 @@ public final class OperatorEndpoints {
     }
 
     private Handler<RoutingContext> restrictToOperators(ApiCall.Endpoint endpoint) {
-        return ApiCall.createHandler(call -> call.adaptFuture(authenticator.authenticateOperator(call.getAuthRequest()))
-                .compose(operator -> call.receiveBody())
-                .compose(unused -> endpoint.serveCall(call)));
+        return ApiCall.createHandler(call -> authenticateOperator(call).compose(unused -> endpoint.serveCall(call)));
+    }
+
+    private Future<Void> authenticateOperator(ApiCall call) {
+        return call.adaptFuture(authenticator.authenticateOperator(call.getAuthRequest()))
+                .compose(operator -> call.receiveBody());
     }
 
     private Future<?> sendClusterStatus(ApiCall call) {
@@ -92,7 +99,7 @@ public final class OperatorEndpoints {
         Map<Member, NodeLoad> loads = new HashMap<>();
         List<Future<NodeLoad>> probes = members.stream()
                 .map(member -> forwarder
-                        .fetchBody(call, member, "/v1/node")
+                        .fetchBody(member, "/v1/node")
                         .map(body -> loads.put(member, Json.decodeValue(body.getBytes(), NodeLoad.class)))
                         .otherwiseEmpty())
                 .toList();
@@ -137,15 +144,19 @@ public final class OperatorEndpoints {
 
     private Future<?> updatePolicy(ApiCall call) {
         PolicyUpdate update = call.decodeJson(PolicyUpdate.class);
-        Integer version = update.version();
-        FetchPolicy policy = update.policy();
         JsonNode fields = call.decodeJson(JsonNode.class).path("policy");
-        if (version == null
-                || policy == null
+        if (update.version() == null
+                || update.policy() == null
                 || !REQUIRED_POLICY_FIELDS.stream().allMatch(fields::hasNonNull)) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "version and every field of policy are required, as GET returns them");
         }
+        VersionedPolicy current = membership.getVersionedPolicy();
+        // A version that this cluster has not reached comes from a lost cluster, and so overwrites no unseen change.
+        int version = Math.min(update.version(), current.version());
+        FetchPolicy policy = fields.hasNonNull("issuers")
+                ? update.policy()
+                : update.policy().withIssuers(current.policy().issuers());
         try {
             TrustedIssuers.validateValues(policy.issuers());
             return call.adaptFuture(membership.updatePolicy(version, policy)).compose(updated -> {
