@@ -6,6 +6,7 @@ import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient.Grant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * successor, the token stays in use, also while the issuer is slow or failing. Thread-safe; no method blocks.
  */
 final class RenewingTokenSource {
+
+    /** A token's {@code exp} counts whole seconds, and its request takes time, so its last moments wait for a successor. */
+    private static final long EXPIRY_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Supplier<CompletableFuture<Grant>> issuer;
     private final TimeSource timeSource;
@@ -35,7 +39,13 @@ final class RenewingTokenSource {
         if (latestRequest == null || (latestRequest.isDone() && nowNanos - renewAtNanos >= 0)) {
             latestRequest = requestToken(nowNanos);
         }
-        return issuedToken != null && nowNanos - expiresAtNanos < 0 ? issuedToken : latestRequest;
+        CompletableFuture<PodCredential.Dpop> current = issuedToken;
+        if (current == null || nowNanos - expiresAtNanos >= 0) {
+            return latestRequest;
+        }
+        return expiresAtNanos - nowNanos < EXPIRY_MARGIN_NANOS
+                ? latestRequest.exceptionallyCompose(failure -> current)
+                : current;
     }
 
     /** Returns a token for the request at which one pod has rejected {@code rejected}; the same if there is no other. */

@@ -18,6 +18,18 @@ class RenewingTokenSourceTest {
     private final RenewingTokenSource source = new RenewingTokenSource(this::recordRequest, clock);
 
     @Test
+    void prefersTheSuccessorOfATokenThatIsAboutToExpire() {
+        source.getToken();
+        grantToken(0);
+        clock.advanceTime(Duration.ofMillis(99_600));
+
+        CompletableFuture<Dpop> token = source.getToken();
+        Dpop second = grantToken(1);
+
+        assertThat(token).isCompletedWithValue(second);
+    }
+
+    @Test
     void keepsAValidTokenWhileItsRenewalIsSlowOrFails() {
         source.getToken();
         Dpop first = grantToken(0);

@@ -14,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,7 +64,9 @@ final class BindingJournal implements Closeable {
         this.time = time;
         syncFile(directory.resolve(".."));
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(BindingJournal::isSegment).sorted().toList()) {
+            for (Path file : files.filter(BindingJournal::isSegment)
+                    .sorted(Comparator.comparingLong(BindingJournal::getSegmentNumber))
+                    .toList()) {
                 readSegment(file, consumer);
             }
         }
@@ -119,13 +123,18 @@ final class BindingJournal implements Closeable {
         }
     }
 
+    private static long getSegmentNumber(Path file) {
+        return Long.parseLong(file.getFileName().toString().split("-", 2)[0]);
+    }
+
+    /** Version 0.2.0 wrote the number with the digits of the default locale. */
     private static boolean isSegment(Path file) {
-        return file.getFileName().toString().matches("\\d{12}-\\d+\\.jsonl");
+        return file.getFileName().toString().matches("\\p{Nd}{12}-\\d+\\.jsonl");
     }
 
     private FileChannel openSegment() throws IOException {
         // Only the owner may read a temporary file. The id of an anonymous query gives access to it.
-        Path file = Files.createTempFile(directory, "%012d-".formatted(nextSegmentNumber++), SUFFIX);
+        Path file = Files.createTempFile(directory, String.format(Locale.ROOT, "%012d-", nextSegmentNumber++), SUFFIX);
         segments.add(new Segment(file, time.getNanos()));
         syncFile(directory);
         channel = FileChannel.open(file, StandardOpenOption.APPEND);
@@ -135,7 +144,7 @@ final class BindingJournal implements Closeable {
     private void readSegment(Path file, Consumer<KeyBinding> consumer) throws IOException {
         Segment segment = new Segment(file, time.getNanos());
         segments.add(segment);
-        nextSegmentNumber = Long.parseLong(file.getFileName().toString().split("-", 2)[0]) + 1;
+        nextSegmentNumber = getSegmentNumber(file) + 1;
         try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
             lines.flatMap(line -> Stream.ofNullable(parseLine(line))).forEach(binding -> {
                 segment.addBinding(binding, segment.openedAtNanos);

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,22 @@ class BindingStorageTest {
 
     @TempDir
     private Path directory;
+
+    @Test
+    void journalReadsSegmentThatWasWrittenUnderAPersianLocale() throws IOException {
+        Locale original = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, Locale.forLanguageTag("fa-IR"));
+        try (BindingJournal journal = new BindingJournal(directory, clock, binding -> {})) {
+            journal.appendBindings(List.of(createBinding(1, "a")));
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, original);
+        }
+
+        List<KeyBinding> stored = new ArrayList<>();
+        new BindingJournal(directory, clock, stored::add).close();
+
+        assertThat(stored).containsExactly(createBinding(1, "a"));
+    }
 
     @Test
     void registrarKeepsLatestBindingsAcrossRestartAndTornWrite() throws IOException {
