@@ -129,11 +129,23 @@ class ExamplesTest {
 
         pods.addContainedPost("author3", 41, FEED_START.plusSeconds(41));
         Instant newest = Instant.parse(first.rows().get(0).get("modified").value());
-        RowPage refreshed = readFeed(createFeedRequest("erin", newest, null).setMaxAgeSeconds(0), 27);
-        assertThat(listValues(refreshed, "text"))
+        RowPage newestPosts = readFeed(createFeedRequest("erin", newest, null).setMaxAgeSeconds(0), 27);
+        assertThat(listValues(newestPosts, "text"))
                 .startsWith("author3 41")
                 .endsWith("author7 40")
                 .hasSize(8);
+
+        // A refresh of the first page also finds a post that is older than that page's first row.
+        pods.addContainedPost("author2", 42, FEED_START.plusMillis(39_500));
+        Instant oldest = Instant.parse(first.rows().get(19).get("modified").value());
+        RowPage refreshed = readFeed(createFeedRequest("erin", oldest, null).setMaxAgeSeconds(0), 44);
+        RowPage remainder = readFeed(
+                createFeedRequest("erin", oldest, refreshed.rows().get(19)).setMaxAgeSeconds(0), 44);
+        List<String> refreshedTexts = new ArrayList<>(expectedTexts.subList(0, 21));
+        refreshedTexts.add(7, "author2 42");
+        refreshedTexts.add(0, "author3 41");
+        assertThat(listValues(refreshed, "text")).isEqualTo(refreshedTexts.subList(0, 20));
+        assertThat(listValues(remainder, "text")).isEqualTo(refreshedTexts.subList(20, 23));
     }
 
     @Test
