@@ -48,7 +48,13 @@ async function logInAtProvider(page: Page, userName: string): Promise<void> {
   await page.getByLabel("Email").fill(`${userName}@example.test`);
   await page.getByLabel("Password").fill(PASSWORD);
   await page.getByRole("button", { name: "Log in" }).click();
-  await page.getByRole("button", { name: "Authorize" }).click();
+  await clickConsentButton(page, "Authorize");
+}
+
+/** The provider's page has its buttons before their handlers, which it adds by the time it describes the client. */
+async function clickConsentButton(page: Page, buttonName: string): Promise<void> {
+  await page.locator("#client dd").first().waitFor();
+  await page.getByRole("button", { name: buttonName }).click();
 }
 
 async function openFeed(context: TestContext, userName: string): Promise<Page> {
@@ -67,7 +73,7 @@ async function openFeed(context: TestContext, userName: string): Promise<Page> {
 async function answerConsent(page: Page, buttonName: string): Promise<void> {
   const popup = page.waitForEvent("popup");
   await page.getByRole("button", { name: "Show posts for followers" }).click();
-  await (await popup).getByRole("button", { name: buttonName }).click();
+  await clickConsentButton(await popup, buttonName);
   await page.getByRole("status").filter({ hasNotText: "public posts" }).waitFor();
 }
 

@@ -83,7 +83,9 @@ export class Feed {
 }
 
 function describeGaps(reasons: object): string {
-  return "credential_withheld" in reasons
-    ? "Showing public posts only."
-    : `Some posts may be missing: ${Object.keys(reasons).join(", ")}.`;
+  const failures = Object.keys(reasons).filter((reason) => reason !== "credential_withheld");
+  return [
+    ...("credential_withheld" in reasons ? ["Showing public posts only."] : []),
+    ...(failures.length > 0 ? [`Some posts may be missing: ${failures.join(", ")}.`] : []),
+  ].join(" ");
 }

@@ -6,6 +6,8 @@ import { openPopup, waitForRedirect } from "./popup.js";
 const CONSENT_TIMEOUT_MS = 600_000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const DEFAULT_LIFETIME_SECONDS = 300;
+/** The errors of RFC 6749, section 5.2, that only a new authorization can resolve. */
+const REFUSAL_CODES = ["invalid_grant", "invalid_client", "unauthorized_client"];
 
 export interface PodAccessOptions {
   /** The issuer and the WebID of the app's session. A grant for another WebID is refused. */
@@ -138,14 +140,19 @@ async function requestConsent(
 }
 
 /** Answers a nonce challenge, and tells a lasting refusal from an outage. */
-async function sendTokenRequest<T>(requestTokens: () => Promise<T>): Promise<T> {
+export async function sendTokenRequest<T>(requestTokens: () => Promise<T>): Promise<T> {
   try {
     return await requestTokens().catch((error: unknown) => {
       if (oauth.isDPoPNonceError(error)) return requestTokens();
       throw error;
     });
   } catch (cause) {
-    if (!(cause instanceof oauth.ResponseBodyError && cause.error === "invalid_grant")) throw cause;
+    // An issuer may report invalid_client as a 401 with a challenge.
+    const isRefusal =
+      cause instanceof oauth.ResponseBodyError
+        ? REFUSAL_CODES.includes(cause.error)
+        : cause instanceof oauth.WWWAuthenticateChallengeError && cause.status === 401;
+    if (!isRefusal) throw cause;
     throw new PodAccessError("the grant has expired or was revoked", { cause });
   }
 }

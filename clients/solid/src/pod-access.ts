@@ -2,6 +2,8 @@ import { createDpopHeaders, type DpopCredential } from "./credential.js";
 
 const RENEWAL_SHARE = 0.5;
 const RETRY_INTERVAL_MS = 2000;
+/** A token must outlast its way to the pods. The margin is a share of its lifetime, within these bounds. */
+const EXPIRY_MARGIN = { share: 0.25, minMs: 2000, maxMs: 10_000 };
 
 /** The user has not granted access, or it has ended. Only another `requestPodAccess` can help. */
 export class PodAccessError extends Error {
@@ -30,14 +32,23 @@ export class PodAccess {
     this.#renewGrant = renewGrant;
   }
 
-  /** Returns a valid credential. It waits for the issuer, and can fail, only if the last one has expired. */
+  /**
+   * Returns a valid credential. It waits for the issuer only if the last one is about to expire, and can fail only if
+   * that has expired.
+   */
   readonly getCredential = async (): Promise<DpopCredential> => {
     const { requestedAtMs, expiresAtMs } = this.#grant;
+    const lifetimeMs = expiresAtMs - requestedAtMs;
+    const marginMs = Math.min(Math.max(lifetimeMs * EXPIRY_MARGIN.share, EXPIRY_MARGIN.minMs), EXPIRY_MARGIN.maxMs);
     const nowMs = Date.now();
-    if (nowMs >= expiresAtMs) {
-      await this.#startRenewal();
-    } else if (nowMs >= Math.max(this.#retryAtMs, requestedAtMs + (expiresAtMs - requestedAtMs) * RENEWAL_SHARE)) {
-      this.#startRenewal().catch(() => (this.#retryAtMs = Date.now() + RETRY_INTERVAL_MS));
+    const isExpiring = nowMs >= expiresAtMs - marginMs;
+    const isRenewalDue = isExpiring || nowMs >= requestedAtMs + lifetimeMs * RENEWAL_SHARE;
+    if (nowMs >= expiresAtMs || (isRenewalDue && nowMs >= this.#retryAtMs)) {
+      const renewal = this.#startRenewal().catch((error: unknown) => {
+        this.#retryAtMs = Date.now() + RETRY_INTERVAL_MS;
+        if (isExpiring && Date.now() >= expiresAtMs) throw error;
+      });
+      if (isExpiring) await renewal;
     }
     return this.#grant.credential;
   };
@@ -45,7 +56,11 @@ export class PodAccess {
   /** A `fetch` that signs in with the current credential, for the option of that name of `LtqClient`. */
   readonly fetch = async (input: RequestInfo | URL, init?: RequestInit): Promise<Response> => {
     const request = new Request(input, init);
-    const headers = await createDpopHeaders(await this.getCredential(), request.method, request.url);
+    const credential = await this.getCredential().catch((cause: unknown) => {
+      // A TypeError of fetch would mean that the server of `request` is unreachable.
+      throw cause instanceof TypeError ? new Error("the token has expired, and its renewal failed", { cause }) : cause;
+    });
+    const headers = await createDpopHeaders(credential, request.method, request.url);
     for (const [name, value] of Object.entries(headers)) request.headers.set(name, value);
     // Node stops following the signal of `init` once the request has been garbage-collected.
     return fetch(request, { signal: init?.signal });

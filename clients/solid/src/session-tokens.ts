@@ -23,10 +23,12 @@ export async function createPodAccess<T extends SessionTokens>(
 async function createGrant({ accessToken, dpopKey }: SessionTokens): Promise<Grant> {
   const payload = accessToken?.split(".")[1];
   if (!accessToken || !payload || !dpopKey) throw new PodAccessError("the session has no DPoP-bound JWT");
-  const claims = JSON.parse(atob(payload.replaceAll("-", "+").replaceAll("_", "/"))) as { exp: number };
+  const claims = JSON.parse(atob(payload.replaceAll("-", "+").replaceAll("_", "/"))) as { exp: number; iat?: number };
+  const nowMs = Date.now();
   return {
     credential: await createDpopCredential(accessToken, dpopKey.privateKey),
-    requestedAtMs: Date.now(),
-    expiresAtMs: 1000 * claims.exp,
+    requestedAtMs: nowMs,
+    // By a local clock that is behind, `exp` lies further ahead than the token's whole lifetime.
+    expiresAtMs: Math.min(1000 * claims.exp, nowMs + 1000 * (claims.exp - (claims.iat ?? -Infinity))),
   };
 }

@@ -1,4 +1,4 @@
-import { joinChunks, parseJsonObject } from "./decoding.js";
+import { joinChunks, parseJsonBody } from "./decoding.js";
 import {
   resolveOptions,
   type CallOptions,
@@ -28,13 +28,13 @@ export class LtqClient {
   /** Returns the events of a new query, which is submitted when the iteration starts. */
   streamQuery(request: QueryRequest, options: SubmitOptions = {}): QueryStream {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
-    const credential = new StreamCredential(request.podCredential, this.#config, this.#owners);
+    const credential = new StreamCredential(request.podCredential, this.#owners);
     return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
   }
 
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id: string, options: ResumeOptions = {}): QueryStream {
-    const credential = new StreamCredential(options.podCredential, this.#config, this.#owners);
+    const credential = new StreamCredential(options.podCredential, this.#owners);
     return new QueryStream(this.#createCall(options), { id }, credential);
   }
 
@@ -75,7 +75,7 @@ export class LtqClient {
     const call = this.#createCall(options);
     for (;;) {
       try {
-        return parseJsonObject(await joinChunks(call.sendRequest(request))) as T;
+        return parseJsonBody(await joinChunks(call.sendRequest(request))) as T;
       } catch (error) {
         await call.prepareRetry(error);
       }

@@ -25,9 +25,19 @@ export function parseJsonObject(text: string): object {
   throw new LtqError("invalid_response", `expected a JSON object, got ${JSON.stringify(text.slice(0, 80))}`);
 }
 
+/** Parses a whole body. Over HTTP/1.0, as behind nginx, a cut connection looks like the end of the body. */
+export function parseJsonBody(body: string): object {
+  try {
+    return parseJsonObject(body);
+  } catch (cause) {
+    if (!/^\s*(\{|$)/.test(body)) throw cause;
+    throw new LtqError("unavailable", `the response was cut after ${body.length} characters`, { cause });
+  }
+}
+
 export function parseProblem(response: Response, body: string): LtqError {
   const hasProblemBody = response.headers.get("Content-Type")?.startsWith("application/problem+json");
-  const problem: Partial<Problem> = hasProblemBody ? parseJsonObject(body) : {};
+  const problem: Partial<Problem> = hasProblemBody ? parseJsonBody(body) : {};
   const retryAfter = response.headers.get("Retry-After") ?? "";
   return new LtqError(
     problem.code ?? CODES_BY_HTTP_STATUS[response.status] ?? "invalid_response",

@@ -1,3 +1,4 @@
+import { raceWithSignal } from "./abort.js";
 import { LtqError } from "./error.js";
 
 /**
@@ -21,12 +22,12 @@ export class Exchange {
     return this.#timedOut;
   }
 
+  /** `fetchResponse` may obtain a token first, so only its network errors count as failures of the connection. */
   sendRequest(init: RequestInit, timeoutMs: number, fetchResponse = fetch): Promise<Response> {
+    const { signal } = this.#controller;
     // Following a redirect would send the body, with its podCredential, to another origin.
-    return this.#awaitNetwork(
-      fetchResponse(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
-      timeoutMs,
-    );
+    const response = fetchResponse(this.#url, { ...init, redirect: "manual", signal });
+    return this.#awaitNetwork(raceWithSignal(response, signal), timeoutMs, isNetworkError);
   }
 
   async *readBody(response: Response, timeoutMs: number): AsyncGenerator<string, void> {
@@ -34,7 +35,7 @@ export class Exchange {
     const reader = response.body.getReader();
     const decoder = new TextDecoder();
     for (;;) {
-      const { done, value } = await this.#awaitNetwork(reader.read(), timeoutMs);
+      const { done, value } = await this.#awaitNetwork(reader.read(), timeoutMs, () => true);
       if (done) return;
       yield decoder.decode(value, { stream: true });
     }
@@ -45,7 +46,11 @@ export class Exchange {
     this.#controller.abort();
   };
 
-  async #awaitNetwork<T>(operation: Promise<T>, timeoutMs: number): Promise<T> {
+  async #awaitNetwork<T>(
+    operation: Promise<T>,
+    timeoutMs: number,
+    isConnectionFailure: (error: unknown) => boolean,
+  ): Promise<T> {
     const timer = setTimeout(() => {
       this.#timedOut = true;
       this.close();
@@ -54,6 +59,7 @@ export class Exchange {
       return await operation;
     } catch (cause) {
       this.#signal?.throwIfAborted();
+      if (!this.#timedOut && !isConnectionFailure(cause)) throw cause;
       const detail = this.#timedOut
         ? `no data from ${this.#url} for ${timeoutMs} ms`
         : `the connection to ${this.#url} failed`;
@@ -62,4 +68,9 @@ export class Exchange {
       clearTimeout(timer);
     }
   }
+}
+
+/** The Fetch standard reports a network error as a TypeError, and node-fetch as a FetchError. */
+function isNetworkError(error: unknown): boolean {
+  return ["TypeError", "FetchError"].includes((error as Partial<Error> | undefined)?.name ?? "");
 }

@@ -10,14 +10,17 @@ export interface ClientOptions {
   fetch?: typeof fetch;
   /**
    * Returns the `podCredential` of queries that have none of their own. It is also called twice a second during a query,
-   * which gets a renewed one at once.
+   * which gets a renewed one of the same user at once.
    */
   getPodCredential?: () => PodCredential | undefined | Promise<PodCredential | undefined>;
   /** The wait for a response; it doubles each time it expires. Default 5,000: a node holds a resume for up to 3 s. */
   responseTimeoutMs?: number;
   /** An event stream without data for this long is resumed. Default 1,500. */
   silenceTimeoutMs?: number;
-  /** How long a call retries while no node can serve it. Default 60,000. */
+  /**
+   * How long a call retries while no node can serve it. Default 60,000. It also waits this long, and at least
+   * `responseTimeoutMs`, for `getToken` or `getPodCredential`, and then throws a TimeoutError.
+   */
   retryTimeoutMs?: number;
   /** How long a new query retries after `busy`; 0 throws at once. Default 10,000. */
   busyTimeoutMs?: number;
@@ -43,7 +46,7 @@ export interface ResumeOptions extends CallOptions {
 export type ClientConfig = Required<Omit<ClientOptions, "fetch">> & Pick<ClientOptions, "fetch">;
 
 /** setTimeout treats a greater delay as zero. */
-const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 /** Validates `options` and applies the defaults. */
 export function resolveOptions(options: ClientOptions): ClientConfig {

@@ -1,5 +1,5 @@
-import type { ClientConfig } from "./options.js";
 import type { PodCredential } from "./protocol.js";
+import { findUserKey } from "./token-claims.js";
 
 const MAX_OWNER_COUNT = 10_000;
 const POLL_INTERVAL_MS = 500;
@@ -21,38 +21,91 @@ export class OwnerCredentials {
   }
 }
 
-/** The credential of one stream: the one that its caller gave, or else the latest of `getPodCredential`. */
+/** Supplies the app's current credential. */
+interface CredentialSource {
+  getPodCredential(): Promise<PodCredential | undefined>;
+}
+
+/**
+ * The credential of one stream: the one that its caller gave, or else the latest of `getPodCredential`.
+ * Invariant: from the query's acceptance on, a later credential is used only if it has the same user.
+ */
 export class StreamCredential {
-  readonly #getCredential: ClientConfig["getPodCredential"];
+  readonly #fixed: PodCredential | undefined;
   readonly #owners: OwnerCredentials;
   #sent: PodCredential | undefined;
+  #isSubmitted = false;
+  #isPolling = false;
   #nextPollMs = 0;
 
-  constructor(fixed: PodCredential | undefined, config: ClientConfig, owners: OwnerCredentials) {
-    this.#getCredential = fixed ? () => fixed : config.getPodCredential;
+  constructor(fixed: PodCredential | undefined, owners: OwnerCredentials) {
+    this.#fixed = fixed;
     this.#owners = owners;
   }
 
-  /** Returns the credential for the next connection. */
-  async selectCredential(): Promise<PodCredential | undefined> {
-    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
-    return (this.#sent = await this.#getCredential());
+  /** Returns the credential for an attempt to submit the query. */
+  async selectForSubmission(source: CredentialSource): Promise<PodCredential | undefined> {
+    this.#isSubmitted = true;
+    const current = this.#fixed ?? (await source.getPodCredential());
+    // Without an issuer, a bearer token owns the idempotency key, so its renewal would start a second query.
+    if (this.#sent?.type === "bearer" && hasSameUser(this.#sent, current)) return this.#sent;
+    return this.#recordSending(current);
+  }
+
+  /** Returns the credential for a resume of the query `id`. */
+  async selectForResume(source: CredentialSource, id: string): Promise<PodCredential | undefined> {
+    const current = this.#fixed ?? (await source.getPodCredential());
+    const previous = this.#sent ?? this.#owners.findCredential(id);
+    const isUserUnknown = !previous && !this.#isSubmitted;
+    return this.#recordSending(this.#fixed ?? (isUserUnknown || hasSameUser(previous, current) ? current : previous));
   }
 
   recordAcceptance(id: string): void {
     if (this.#sent) this.#owners.addCredential(id, this.#sent);
   }
 
-  /** Returns whether the query has a credential and a newer one exists. */
-  async isOutdated(): Promise<boolean> {
-    if (!this.#sent || performance.now() < this.#nextPollMs) return false;
-    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+  get isPollDue(): boolean {
+    return !this.#fixed && this.#sent !== undefined && !this.#isPolling && performance.now() >= this.#nextPollMs;
+  }
+
+  /** Calls `sendRenewal` if the query's user has a newer credential. It never throws. */
+  async pollRenewal(
+    source: CredentialSource,
+    sendRenewal: (credential: PodCredential) => Promise<void>,
+  ): Promise<void> {
+    this.#isPolling = true;
     try {
-      const current = await this.#getCredential();
-      return current !== undefined && JSON.stringify(current) !== JSON.stringify(this.#sent);
+      const current = await source.getPodCredential();
+      if (current && hasSameUser(this.#sent, current) && JSON.stringify(current) !== JSON.stringify(this.#sent)) {
+        await sendRenewal(current);
+        this.#sent = current;
+      }
     } catch {
-      // The query goes on with the credential that it has, and its label says if a pod refuses that.
-      return false;
+      // The query keeps the credential that it has, and the next poll tries again.
     }
+    this.#isPolling = false;
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+  }
+
+  #recordSending(credential: PodCredential | undefined): PodCredential | undefined {
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+    return (this.#sent = credential);
+  }
+}
+
+function hasSameUser(first: PodCredential | undefined, second: PodCredential | undefined): boolean {
+  return first !== undefined && second !== undefined && findUser(first) === findUser(second);
+}
+
+/** Returns undefined for an opaque token, so that two opaque tokens count as one user's. */
+function findUser(credential: PodCredential): string | undefined {
+  switch (credential.type) {
+    case "bearer":
+    case "dpop":
+      return findUserKey(credential.token);
+    case "client_credentials":
+      return JSON.stringify([credential.type, credential.issuer, credential.clientId]);
+    case "withheld":
+      return credential.type;
   }
 }

@@ -2,7 +2,15 @@ import { parseJsonObject, splitLines, type Problem } from "./decoding.js";
 import { LtqError } from "./error.js";
 import { formatQueryPath, QUERIES_PATH } from "./paths.js";
 import type { StreamCredential } from "./pod-credentials.js";
-import type { AcceptedEvent, Bindings, EndEvent, QueryEvent, QueryRequest, RowEvent } from "./protocol.js";
+import type {
+  AcceptedEvent,
+  Bindings,
+  EndEvent,
+  PodCredential,
+  QueryEvent,
+  QueryRequest,
+  RowEvent,
+} from "./protocol.js";
 import { RankedList } from "./ranked-list.js";
 import type { ApiRequest, RetryingCall } from "./retrying-call.js";
 
@@ -53,12 +61,18 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
   async *[Symbol.asyncIterator](): AsyncGenerator<QueryEvent, void> {
     if (this.#isStarted) throw new TypeError("a QueryStream can be iterated only once");
     this.#isStarted = true;
-    for (;;) {
-      try {
-        if (yield* this.#readConnection()) return;
-      } catch (error) {
-        await this.#call.prepareRetry(error);
+    const renewalController = new AbortController();
+    try {
+      for (;;) {
+        try {
+          yield* this.#readConnection(renewalController.signal);
+          return;
+        } catch (error) {
+          await this.#call.prepareRetry(error);
+        }
       }
+    } finally {
+      renewalController.abort();
     }
   }
 
@@ -70,8 +84,8 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
 
-  /** Returns true after `end`, and false in order to resume with a renewed credential. */
-  async *#readConnection(): AsyncGenerator<QueryEvent, boolean> {
+  /** Returns after `end`, and otherwise throws. */
+  async *#readConnection(renewalSignal: AbortSignal): AsyncGenerator<QueryEvent, void> {
     const isResume = "id" in this.#source;
     const request = await this.#createRequest();
     const lines = splitLines(this.#call.sendRequest({ ...request, isEventStream: true, isResume }));
@@ -83,19 +97,41 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       if (event.type === "end") await lines.next().catch(() => undefined);
       this.#call.throwIfAborted();
       if (this.#applyEvent(event)) yield event;
-      if (event.type === "end") return true;
-      if (await this.#credential.isOutdated()) return false;
+      if (event.type === "end") return;
+      if (this.id && this.#credential.isPollDue) void this.#renewCredential(this.id, renewalSignal);
     }
     throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
   }
 
+  /** A renewal is a resume on a connection of its own, so neither its delay nor its failure affects the stream. */
+  #renewCredential(queryId: string, signal: AbortSignal): Promise<void> {
+    const call = this.#call.createSideCall(signal);
+    return this.#credential.pollRenewal(call, async (podCredential) => {
+      const request = { ...this.#createResume(queryId, podCredential), isEventStream: true, isResume: true };
+      for (;;) {
+        try {
+          for await (const line of splitLines(call.sendRequest(request))) {
+            if ((parseJsonObject(line) as WireEvent).type === "accepted") return;
+          }
+          throw new LtqError("unavailable", "the renewal had no accepted event");
+        } catch (error) {
+          await call.prepareRetry(error);
+        }
+      }
+    });
+  }
+
   async #createRequest(): Promise<ApiRequest> {
-    const podCredential = await this.#credential.selectCredential();
-    if ("request" in this.#source) {
-      const { request, idempotencyKey } = this.#source;
-      return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+    if ("id" in this.#source) {
+      const { id } = this.#source;
+      return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
-    const queryId = this.#source.id;
+    const { request, idempotencyKey } = this.#source;
+    const podCredential = await this.#credential.selectForSubmission(this.#call);
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+  }
+
+  #createResume(queryId: string, podCredential: PodCredential | undefined): ApiRequest {
     const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
     return podCredential
       ? { method: "POST", path, queryId, body: { podCredential } }

@@ -1,8 +1,10 @@
+import { awaitCallback } from "./abort.js";
 import { joinChunks, parseProblem } from "./decoding.js";
 import { LtqError } from "./error.js";
 import { Exchange } from "./exchange.js";
-import type { CallOptions, ClientConfig } from "./options.js";
+import { MAX_TIMER_DELAY_MS, type CallOptions, type ClientConfig } from "./options.js";
 import type { OwnerCredentials } from "./pod-credentials.js";
+import type { PodCredential } from "./protocol.js";
 import type { ServerSelector } from "./server-selector.js";
 
 const BACKOFF_STEP_MS = 50;
@@ -34,6 +36,8 @@ export class RetryingCall {
   #firstFailureMs: number | undefined;
   #failureCount = 0;
   #tokenState: "current" | "rejected" | "refreshed" = "current";
+  /** The value of Ltq-Pod-Credential, once the call is known to need it. */
+  #owner: PodCredential | undefined;
 
   constructor(config: ClientConfig, selector: ServerSelector, owners: OwnerCredentials, options: CallOptions) {
     this.#owners = owners;
@@ -44,8 +48,32 @@ export class RetryingCall {
     this.#responseTimeoutMs = config.responseTimeoutMs;
   }
 
-  /** Makes one attempt, and yields the body of a successful response in chunks. */
+  /** Returns a call with the same configuration and its own attempts, which `signal` ends. */
+  createSideCall(signal: AbortSignal): RetryingCall {
+    return new RetryingCall(this.#config, this.#selector, this.#owners, { signal });
+  }
+
+  getPodCredential(): Promise<PodCredential | undefined> {
+    return this.#awaitCallback("getPodCredential", this.#config.getPodCredential());
+  }
+
+  /**
+   * Makes one attempt, and yields the body of a successful response in chunks. A token normally names a query's owner,
+   * but a cluster without an issuer ignores tokens, so `query_not_found` is answered with the query's credential.
+   */
   async *sendRequest(request: ApiRequest): AsyncGenerator<string, void> {
+    try {
+      yield* this.#sendHttpRequest(request);
+    } catch (error) {
+      const isNotFound = error instanceof LtqError && error.code === "query_not_found";
+      if (!isNotFound || !request.queryId || this.#owner) throw error;
+      this.#owner = this.#owners.findCredential(request.queryId) ?? (await this.getPodCredential());
+      if (!this.#owner) throw error;
+      yield* this.#sendHttpRequest(request);
+    }
+  }
+
+  async *#sendHttpRequest(request: ApiRequest): AsyncGenerator<string, void> {
     const headers = await this.#createHeaders(request);
     const body = request.body && JSON.stringify(request.body);
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
@@ -124,9 +152,9 @@ export class RetryingCall {
     if (request.idempotencyKey !== undefined) headers.set("Idempotency-Key", request.idempotencyKey);
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
-    const token = (await this.#config.getToken({ refresh }))?.trim();
-    const owner = request.queryId && !token && !this.#config.fetch && this.#owners.findCredential(request.queryId);
-    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
+    const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
+    if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
+    if (this.#owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(this.#owner));
     if (!token) return headers;
     // The error of Headers.set would contain the token.
     if (!/^[ -~]+$/.test(token)) {
@@ -134,6 +162,12 @@ export class RetryingCall {
     }
     headers.set("Authorization", `Bearer ${token}`);
     return headers;
+  }
+
+  #awaitCallback<T>(name: string, result: T | Promise<T>): Promise<T> {
+    const { retryTimeoutMs, responseTimeoutMs } = this.#config;
+    const timeoutMs = Math.min(Math.max(retryTimeoutMs, responseTimeoutMs), MAX_TIMER_DELAY_MS);
+    return awaitCallback(name, result, timeoutMs, this.#options.signal);
   }
 }
 

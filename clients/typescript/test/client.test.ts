@@ -93,3 +93,45 @@ test("names an invalid option", () => {
     /silenceTimeoutMs/,
   );
 });
+
+test("retries a JSON body that a proxy ends early, but not a body of another format", async (context) => {
+  const node = await startMockNode(
+    context,
+    (response) => response.end('{"rows":[{'),
+    (response) => response.end(),
+    (response) => response.writeHead(503, { "Content-Type": "application/problem+json" }).end('{"co'),
+    respondWith({ id: "q1" }),
+    (response) => response.end("<html>"),
+  );
+  const client = new LtqClient({ servers: [node.url] });
+  assert.equal((await client.getRows("q1")).id, "q1");
+  await assert.rejects(client.getRows("q1"), { code: "invalid_response" });
+});
+
+test("throws the error of a session's fetch at once, and retries its network failure", async () => {
+  const errors = [new TypeError("fetch failed"), new Error("the grant was revoked")];
+  let callCount = 0;
+  const failRequest = () => Promise.reject(errors[callCount++] ?? new Error("expected no further call"));
+  const client = new LtqClient({ servers: ["http://127.0.0.1"], fetch: failRequest, retryTimeoutMs: 1000 });
+  await assert.rejects(client.getRows("q1"), (error) => error === errors[1]);
+});
+
+for (const name of ["fetch", "getToken", "getPodCredential"]) {
+  const createStream = (options: { timeoutMs: number; signal?: AbortSignal; onCall?: () => void }) =>
+    new LtqClient({
+      servers: ["http://127.0.0.1"],
+      responseTimeoutMs: options.timeoutMs,
+      retryTimeoutMs: 0,
+      [name]: () => new Promise(() => setImmediate(() => options.onCall?.())),
+    }).streamQuery({ query: "ASK {}" }, { signal: options.signal });
+
+  test(`ends a call whose ${name} stalls by its signal`, async () => {
+    const controller = new AbortController();
+    const stream = createStream({ timeoutMs: 600_000, signal: controller.signal, onCall: () => controller.abort() });
+    await assert.rejects(stream.collectResult(), { name: "AbortError" });
+  });
+
+  test(`ends a call whose ${name} stalls by a timeout`, async () => {
+    await assert.rejects(createStream({ timeoutMs: 50 }).collectResult(), /for 50 ms/);
+  });
+}

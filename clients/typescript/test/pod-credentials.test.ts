@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
 import { test } from "node:test";
+import { scheduler } from "node:timers/promises";
 import { LtqClient, type PodCredential } from "@ltq/client";
-import { formatLines, respondWith, startMockNode, type Responder } from "./mock-server.js";
+import { formatLines, respondWith, respondWithProblem, startMockNode, type Responder } from "./mock-server.js";
 
 const REQUEST = { query: "SELECT ?name {}" };
 const ACCEPTED = { type: "accepted", id: "q1" };
@@ -10,33 +12,145 @@ const END = { type: "end", status: "complete", rowCount: 1 };
 
 const createCredential = (token: string): PodCredential => ({ type: "bearer", token });
 
-const respondWithProgress: Responder = (response) => {
-  response.write(formatLines(ACCEPTED, ROW));
-  const timer = setInterval(() => response.write(formatLines({ type: "progress" })), 50);
-  response.on("close", () => clearInterval(timer));
-};
+const createJwt = (webid: string, exp: number) =>
+  `header.${Buffer.from(JSON.stringify({ iss: "https://issuer.example", webid, exp })).toString("base64url")}.signature`;
 
-test("resumes a running query with a renewed credential, after a failure to get one", async (context) => {
-  const node = await startMockNode(context, respondWithProgress, respondWith(ACCEPTED, END));
-  const tokens = ["first", undefined];
-  const getPodCredential = () => {
-    const token = tokens.length > 0 ? tokens.shift() : "second";
-    if (!token) throw new Error("the issuer is down");
-    return createCredential(token);
+/** Returns a responder that sends a row and then progress events, and a function that ends its response with `events`. */
+function createRunningQuery() {
+  let endResponse: ((events: object[]) => void) | undefined;
+  const respond: Responder = (response) => {
+    response.write(formatLines(ACCEPTED, ROW));
+    const timer = setInterval(() => response.write(formatLines({ type: "progress" })), 50);
+    response.on("close", () => clearInterval(timer));
+    endResponse = (events) => {
+      clearInterval(timer);
+      response.end(formatLines(...events));
+    };
   };
-  const onRetry = () => assert.fail("expected no retry");
+  return { respond, endWith: (...events: object[]) => endResponse?.(events) };
+}
 
-  const client = new LtqClient({ servers: [node.url], getPodCredential });
-  const result = await client.streamQuery(REQUEST, { onRetry }).collectResult();
+test(
+  "passes a renewed credential on beside the stream, after failures to get and to send it",
+  { timeout: 60_000 },
+  async (context) => {
+    const query = createRunningQuery();
+    const node = await startMockNode(context, query.respond, respondWithProblem(503, "unavailable"), (response) => {
+      response.write(formatLines(ACCEPTED));
+      response.on("close", () => query.endWith(END));
+    });
+    const tokens = ["first", undefined];
+    const getPodCredential = () => {
+      const token = tokens.length > 0 ? tokens.shift() : "second";
+      if (!token) throw new Error("the issuer is down");
+      return createCredential(token);
+    };
+    const onRetry = () => assert.fail("expected no retry");
 
-  assert.equal(result.rows.length, 1);
+    const client = new LtqClient({ servers: [node.url], getPodCredential, silenceTimeoutMs: 60_000 });
+    const result = await client.streamQuery(REQUEST, { onRetry }).collectResult();
+
+    assert.equal(result.rows.length, 1);
+    const renewal = ["POST /v1/queries/q1/results?offset=1", { podCredential: createCredential("second") }];
+    assert.deepEqual(
+      node.requests.map(({ line, body }) => [line, body]),
+      [["POST /v1/queries", { ...REQUEST, podCredential: createCredential("first") }], renewal, renewal],
+    );
+  },
+);
+
+test("keeps the buffered rows of an expired query through a renewal", async (context) => {
+  const responder = respondWith(ACCEPTED, ROW, { ...ROW, offset: 1 }, { ...END, rowCount: 2 });
+  const node = await startMockNode(context, responder, respondWithProblem(404, "query_not_found"));
+  let tokenCount = 0;
+  const client = new LtqClient({ servers: [node.url], getPodCredential: () => createCredential(`${tokenCount++}`) });
+  const stream = client.streamQuery(REQUEST);
+
+  for await (const event of stream) if (event.type === "row") await scheduler.wait(600);
+
+  assert.equal(stream.rows.length, 2);
+});
+
+test("delivers events while getPodCredential stalls", { timeout: 60_000 }, async (context) => {
+  const query = createRunningQuery();
+  const node = await startMockNode(context, query.respond);
+  const getPodCredential = () =>
+    node.requests.length === 0 ? createCredential("first") : new Promise<never>(() => query.endWith(END));
+  const client = new LtqClient({
+    servers: [node.url],
+    getPodCredential,
+    silenceTimeoutMs: 60_000,
+    retryTimeoutMs: Infinity,
+  });
+
+  assert.equal((await client.streamQuery(REQUEST).collectResult()).status, "complete");
+});
+
+for (const [name, first] of Object.entries({
+  "a user's query": createCredential(createJwt("alice", 1)),
+  "an anonymous query": undefined,
+})) {
+  test(`never gives another user's credential to ${name}`, { timeout: 60_000 }, async (context) => {
+    const query = createRunningQuery();
+    const node = await startMockNode(context, query.respond, respondWith(ACCEPTED, END));
+    const getPodCredential = () => (node.requests.length === 0 ? first : createCredential(createJwt("bob", 2)));
+    const client = new LtqClient({ servers: [node.url], getPodCredential, silenceTimeoutMs: 60_000 });
+
+    let progressCount = 0;
+    for await (const event of client.streamQuery(REQUEST)) {
+      // The cut follows two intervals of the check for a renewal.
+      if (event.type === "progress" && ++progressCount === 20) query.endWith();
+    }
+
+    assert.deepEqual(
+      node.requests.slice(1).map(({ body }) => body),
+      [first && { podCredential: first }],
+    );
+  });
+}
+
+test("resumes its own query with the latest token of that query's user", async (context) => {
+  const node = await startMockNode(context, respondWith(ACCEPTED, ROW, END));
+  const tokens = [createJwt("alice", 1), createJwt("alice", 2), createJwt("bob", 3)];
+  const client = new LtqClient({
+    servers: [node.url],
+    getPodCredential: () => createCredential(tokens[node.requests.length] ?? ""),
+  });
+
+  await client.streamQuery(REQUEST).collectResult();
+  await client.resumeQuery("q1").collectResult();
+  await client.resumeQuery("q1").collectResult();
+
   assert.deepEqual(
-    node.requests.map(({ line, body }) => [line, body]),
-    [
-      ["POST /v1/queries", { ...REQUEST, podCredential: createCredential("first") }],
-      ["POST /v1/queries/q1/results?offset=1", { podCredential: createCredential("second") }],
-    ],
+    node.requests.slice(1).map(({ body }) => body),
+    [2, 1].map((exp) => ({ podCredential: createCredential(createJwt("alice", exp)) })),
   );
+});
+
+test("repeats a submission with its first bearer token, which may be the owner of its key", async (context) => {
+  const node = await startMockNode(context, (response) => response.destroy(), respondWith(ACCEPTED, ROW, END));
+  const getPodCredential = () => createCredential(createJwt("alice", node.requests.length));
+
+  await new LtqClient({ servers: [node.url], getPodCredential }).streamQuery(REQUEST).collectResult();
+
+  assert.deepEqual(node.requests[1], node.requests[0]);
+});
+
+test("finds its own query on a cluster that ignores tokens", async (context) => {
+  const podCredential = createCredential("pod-token");
+  const requireOwner = (response: ServerResponse) =>
+    response.req.headers["ltq-pod-credential"] === JSON.stringify(podCredential)
+      ? respondWith({ id: "q1" })(response)
+      : respondWithProblem(404, "query_not_found")(response);
+  const node = await startMockNode(context, respondWith(ACCEPTED, ROW, END), requireOwner);
+  const options = { servers: [node.url], getToken: () => "token" };
+  const client = new LtqClient(options);
+  await client.streamQuery({ ...REQUEST, podCredential }).collectResult();
+
+  assert.equal((await client.getRows("q1")).id, "q1");
+  assert.equal((await new LtqClient({ ...options, getPodCredential: () => podCredential }).getRows("q1")).id, "q1");
+  const otherClient = new LtqClient({ ...options, getPodCredential: () => createCredential("other") });
+  await assert.rejects(otherClient.getRows("q1"), { code: "query_not_found" });
 });
 
 test("sends the credential of its own query in a header only if it has no other identity", async (context) => {

@@ -30,9 +30,17 @@ function parseJsonObject(text) {
   }
   throw new LtqError("invalid_response", `expected a JSON object, got ${JSON.stringify(text.slice(0, 80))}`);
 }
+function parseJsonBody(body) {
+  try {
+    return parseJsonObject(body);
+  } catch (cause) {
+    if (!/^\s*(\{|$)/.test(body)) throw cause;
+    throw new LtqError("unavailable", `the response was cut after ${body.length} characters`, { cause });
+  }
+}
 function parseProblem(response, body) {
   const hasProblemBody = response.headers.get("Content-Type")?.startsWith("application/problem+json");
-  const problem = hasProblemBody ? parseJsonObject(body) : {};
+  const problem = hasProblemBody ? parseJsonBody(body) : {};
   const retryAfter = response.headers.get("Retry-After") ?? "";
   return new LtqError(
     problem.code ?? CODES_BY_HTTP_STATUS[response.status] ?? "invalid_response",
@@ -96,6 +104,23 @@ function formatQueryPath(id, suffix = "", parameters = {}) {
   return `${QUERIES_PATH}/${encodeURIComponent(id)}${suffix}${queryString && "?"}${queryString}`;
 }
 
+// typescript/src/token-claims.ts
+function readUserClaims(token) {
+  try {
+    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
+    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes));
+    return { iss, webid, sub };
+  } catch {
+    return {};
+  }
+}
+function findUserKey(token) {
+  const { iss, webid, sub } = readUserClaims(token);
+  const subject = webid ?? sub;
+  return subject === void 0 ? void 0 : JSON.stringify([iss, subject]);
+}
+
 // typescript/src/pod-credentials.ts
 var MAX_OWNER_COUNT = 1e4;
 var POLL_INTERVAL_MS = 500;
@@ -113,34 +138,69 @@ var OwnerCredentials = class {
   }
 };
 var StreamCredential = class {
-  #getCredential;
+  #fixed;
   #owners;
   #sent;
+  #isSubmitted = false;
+  #isPolling = false;
   #nextPollMs = 0;
-  constructor(fixed, config, owners) {
-    this.#getCredential = fixed ? () => fixed : config.getPodCredential;
+  constructor(fixed, owners) {
+    this.#fixed = fixed;
     this.#owners = owners;
   }
-  /** Returns the credential for the next connection. */
-  async selectCredential() {
-    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
-    return this.#sent = await this.#getCredential();
+  /** Returns the credential for an attempt to submit the query. */
+  async selectForSubmission(source) {
+    this.#isSubmitted = true;
+    const current = this.#fixed ?? await source.getPodCredential();
+    if (this.#sent?.type === "bearer" && hasSameUser(this.#sent, current)) return this.#sent;
+    return this.#recordSending(current);
+  }
+  /** Returns the credential for a resume of the query `id`. */
+  async selectForResume(source, id) {
+    const current = this.#fixed ?? await source.getPodCredential();
+    const previous = this.#sent ?? this.#owners.findCredential(id);
+    const isUserUnknown = !previous && !this.#isSubmitted;
+    return this.#recordSending(this.#fixed ?? (isUserUnknown || hasSameUser(previous, current) ? current : previous));
   }
   recordAcceptance(id) {
     if (this.#sent) this.#owners.addCredential(id, this.#sent);
   }
-  /** Returns whether the query has a credential and a newer one exists. */
-  async isOutdated() {
-    if (!this.#sent || performance.now() < this.#nextPollMs) return false;
-    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+  get isPollDue() {
+    return !this.#fixed && this.#sent !== void 0 && !this.#isPolling && performance.now() >= this.#nextPollMs;
+  }
+  /** Calls `sendRenewal` if the query's user has a newer credential. It never throws. */
+  async pollRenewal(source, sendRenewal) {
+    this.#isPolling = true;
     try {
-      const current = await this.#getCredential();
-      return current !== void 0 && JSON.stringify(current) !== JSON.stringify(this.#sent);
+      const current = await source.getPodCredential();
+      if (current && hasSameUser(this.#sent, current) && JSON.stringify(current) !== JSON.stringify(this.#sent)) {
+        await sendRenewal(current);
+        this.#sent = current;
+      }
     } catch {
-      return false;
     }
+    this.#isPolling = false;
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+  }
+  #recordSending(credential) {
+    this.#nextPollMs = performance.now() + POLL_INTERVAL_MS;
+    return this.#sent = credential;
   }
 };
+function hasSameUser(first, second) {
+  return first !== void 0 && second !== void 0 && findUser(first) === findUser(second);
+}
+function findUser(credential) {
+  switch (credential.type) {
+    case "bearer":
+    case "dpop":
+      return findUserKey(credential.token);
+    case "client_credentials":
+      return JSON.stringify([credential.type, credential.issuer, credential.clientId]);
+    case "withheld":
+      return credential.type;
+  }
+}
 
 // typescript/src/ranked-list.ts
 var MAX_BLOCK_LENGTH = 512;
@@ -203,12 +263,18 @@ var QueryStream = class {
   async *[Symbol.asyncIterator]() {
     if (this.#isStarted) throw new TypeError("a QueryStream can be iterated only once");
     this.#isStarted = true;
-    for (; ; ) {
-      try {
-        if (yield* this.#readConnection()) return;
-      } catch (error) {
-        await this.#call.prepareRetry(error);
+    const renewalController = new AbortController();
+    try {
+      for (; ; ) {
+        try {
+          yield* this.#readConnection(renewalController.signal);
+          return;
+        } catch (error) {
+          await this.#call.prepareRetry(error);
+        }
       }
+    } finally {
+      renewalController.abort();
     }
   }
   /** Iterates the stream to its end. */
@@ -218,8 +284,8 @@ var QueryStream = class {
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
   }
-  /** Returns true after `end`, and false in order to resume with a renewed credential. */
-  async *#readConnection() {
+  /** Returns after `end`, and otherwise throws. */
+  async *#readConnection(renewalSignal) {
     const isResume = "id" in this.#source;
     const request = await this.#createRequest();
     const lines = splitLines(this.#call.sendRequest({ ...request, isEventStream: true, isResume }));
@@ -230,18 +296,38 @@ var QueryStream = class {
       if (event.type === "end") await lines.next().catch(() => void 0);
       this.#call.throwIfAborted();
       if (this.#applyEvent(event)) yield event;
-      if (event.type === "end") return true;
-      if (await this.#credential.isOutdated()) return false;
+      if (event.type === "end") return;
+      if (this.id && this.#credential.isPollDue) void this.#renewCredential(this.id, renewalSignal);
     }
     throw new LtqError("unavailable", `the event stream was cut at offset ${this.#rows.length}`);
   }
+  /** A renewal is a resume on a connection of its own, so neither its delay nor its failure affects the stream. */
+  #renewCredential(queryId, signal) {
+    const call = this.#call.createSideCall(signal);
+    return this.#credential.pollRenewal(call, async (podCredential) => {
+      const request = { ...this.#createResume(queryId, podCredential), isEventStream: true, isResume: true };
+      for (; ; ) {
+        try {
+          for await (const line of splitLines(call.sendRequest(request))) {
+            if (parseJsonObject(line).type === "accepted") return;
+          }
+          throw new LtqError("unavailable", "the renewal had no accepted event");
+        } catch (error) {
+          await call.prepareRetry(error);
+        }
+      }
+    });
+  }
   async #createRequest() {
-    const podCredential = await this.#credential.selectCredential();
-    if ("request" in this.#source) {
-      const { request, idempotencyKey } = this.#source;
-      return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+    if ("id" in this.#source) {
+      const { id } = this.#source;
+      return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
-    const queryId = this.#source.id;
+    const { request, idempotencyKey } = this.#source;
+    const podCredential = await this.#credential.selectForSubmission(this.#call);
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+  }
+  #createResume(queryId, podCredential) {
     const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
     return podCredential ? { method: "POST", path, queryId, body: { podCredential } } : { method: "GET", path, queryId };
   }
@@ -284,6 +370,32 @@ var QueryStream = class {
   }
 };
 
+// typescript/src/abort.ts
+function raceWithSignal(operation, signal) {
+  return new Promise((resolve, reject) => {
+    const rejectOperation = () => reject(signal.reason);
+    if (signal.aborted) rejectOperation();
+    signal.addEventListener("abort", rejectOperation);
+    void Promise.resolve(operation).then(resolve, reject).finally(() => signal.removeEventListener("abort", rejectOperation));
+  });
+}
+async function awaitCallback(name, result, timeoutMs, signal) {
+  const controller = new AbortController();
+  const forwardAbort = () => controller.abort(signal?.reason);
+  const timer = setTimeout(
+    () => controller.abort(new DOMException(`no result from ${name} for ${timeoutMs} ms`, "TimeoutError")),
+    timeoutMs
+  );
+  if (signal?.aborted) forwardAbort();
+  signal?.addEventListener("abort", forwardAbort);
+  try {
+    return await raceWithSignal(result, controller.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", forwardAbort);
+  }
+}
+
 // typescript/src/exchange.ts
 var Exchange = class {
   #url;
@@ -299,18 +411,18 @@ var Exchange = class {
   get timedOut() {
     return this.#timedOut;
   }
+  /** `fetchResponse` may obtain a token first, so only its network errors count as failures of the connection. */
   sendRequest(init, timeoutMs, fetchResponse = fetch) {
-    return this.#awaitNetwork(
-      fetchResponse(this.#url, { ...init, redirect: "manual", signal: this.#controller.signal }),
-      timeoutMs
-    );
+    const { signal } = this.#controller;
+    const response = fetchResponse(this.#url, { ...init, redirect: "manual", signal });
+    return this.#awaitNetwork(raceWithSignal(response, signal), timeoutMs, isNetworkError);
   }
   async *readBody(response, timeoutMs) {
     if (!response.body) return;
     const reader = response.body.getReader();
     const decoder = new TextDecoder();
     for (; ; ) {
-      const { done, value } = await this.#awaitNetwork(reader.read(), timeoutMs);
+      const { done, value } = await this.#awaitNetwork(reader.read(), timeoutMs, () => true);
       if (done) return;
       yield decoder.decode(value, { stream: true });
     }
@@ -319,7 +431,7 @@ var Exchange = class {
     this.#signal?.removeEventListener("abort", this.close);
     this.#controller.abort();
   };
-  async #awaitNetwork(operation, timeoutMs) {
+  async #awaitNetwork(operation, timeoutMs, isConnectionFailure) {
     const timer = setTimeout(() => {
       this.#timedOut = true;
       this.close();
@@ -328,6 +440,7 @@ var Exchange = class {
       return await operation;
     } catch (cause) {
       this.#signal?.throwIfAborted();
+      if (!this.#timedOut && !isConnectionFailure(cause)) throw cause;
       const detail = this.#timedOut ? `no data from ${this.#url} for ${timeoutMs} ms` : `the connection to ${this.#url} failed`;
       throw new LtqError("unavailable", detail, { cause });
     } finally {
@@ -335,6 +448,9 @@ var Exchange = class {
     }
   }
 };
+function isNetworkError(error) {
+  return ["TypeError", "FetchError"].includes(error?.name ?? "");
+}
 
 // typescript/src/retrying-call.ts
 var BACKOFF_STEP_MS = 50;
@@ -343,7 +459,7 @@ var MAX_BACKOFF_MS = 2e3;
 var OUTAGE_PER_BACKOFF = 4;
 var DEFAULT_RETRY_AFTER_MS = 1e3;
 var MAX_BUSY_BACKOFF_MS = 8e3;
-var RetryingCall = class {
+var RetryingCall = class _RetryingCall {
   #config;
   #selector;
   #owners;
@@ -353,6 +469,8 @@ var RetryingCall = class {
   #firstFailureMs;
   #failureCount = 0;
   #tokenState = "current";
+  /** The value of Ltq-Pod-Credential, once the call is known to need it. */
+  #owner;
   constructor(config, selector, owners, options) {
     this.#owners = owners;
     this.#config = config;
@@ -361,8 +479,29 @@ var RetryingCall = class {
     this.#server = selector.selectServer();
     this.#responseTimeoutMs = config.responseTimeoutMs;
   }
-  /** Makes one attempt, and yields the body of a successful response in chunks. */
+  /** Returns a call with the same configuration and its own attempts, which `signal` ends. */
+  createSideCall(signal) {
+    return new _RetryingCall(this.#config, this.#selector, this.#owners, { signal });
+  }
+  getPodCredential() {
+    return this.#awaitCallback("getPodCredential", this.#config.getPodCredential());
+  }
+  /**
+   * Makes one attempt, and yields the body of a successful response in chunks. A token normally names a query's owner,
+   * but a cluster without an issuer ignores tokens, so `query_not_found` is answered with the query's credential.
+   */
   async *sendRequest(request) {
+    try {
+      yield* this.#sendHttpRequest(request);
+    } catch (error) {
+      const isNotFound = error instanceof LtqError && error.code === "query_not_found";
+      if (!isNotFound || !request.queryId || this.#owner) throw error;
+      this.#owner = this.#owners.findCredential(request.queryId) ?? await this.getPodCredential();
+      if (!this.#owner) throw error;
+      yield* this.#sendHttpRequest(request);
+    }
+  }
+  async *#sendHttpRequest(request) {
     const headers = await this.#createHeaders(request);
     const body = request.body && JSON.stringify(request.body);
     const exchange = new Exchange(this.#server + request.path, this.#options.signal);
@@ -433,15 +572,20 @@ var RetryingCall = class {
     if (request.idempotencyKey !== void 0) headers.set("Idempotency-Key", request.idempotencyKey);
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
-    const token = (await this.#config.getToken({ refresh }))?.trim();
-    const owner = request.queryId && !token && !this.#config.fetch && this.#owners.findCredential(request.queryId);
-    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
+    const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
+    if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
+    if (this.#owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(this.#owner));
     if (!token) return headers;
     if (!/^[ -~]+$/.test(token)) {
       throw new LtqError("invalid_token", "the token must consist of printable ASCII characters");
     }
     headers.set("Authorization", `Bearer ${token}`);
     return headers;
+  }
+  #awaitCallback(name, result) {
+    const { retryTimeoutMs, responseTimeoutMs } = this.#config;
+    const timeoutMs = Math.min(Math.max(retryTimeoutMs, responseTimeoutMs), MAX_TIMER_DELAY_MS);
+    return awaitCallback(name, result, timeoutMs, this.#options.signal);
   }
 };
 function formatAsciiJson(value) {
@@ -496,12 +640,12 @@ var LtqClient = class {
   /** Returns the events of a new query, which is submitted when the iteration starts. */
   streamQuery(request, options = {}) {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
-    const credential = new StreamCredential(request.podCredential, this.#config, this.#owners);
+    const credential = new StreamCredential(request.podCredential, this.#owners);
     return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
   }
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id, options = {}) {
-    const credential = new StreamCredential(options.podCredential, this.#config, this.#owners);
+    const credential = new StreamCredential(options.podCredential, this.#owners);
     return new QueryStream(this.#createCall(options), { id }, credential);
   }
   getStatus(id, options = {}) {
@@ -532,7 +676,7 @@ var LtqClient = class {
     const call = this.#createCall(options);
     for (; ; ) {
       try {
-        return parseJsonObject(await joinChunks(call.sendRequest(request)));
+        return parseJsonBody(await joinChunks(call.sendRequest(request)));
       } catch (error) {
         await call.prepareRetry(error);
       }
@@ -719,23 +863,6 @@ function createMeter(label, fraction) {
     ariaLabel: label
   });
   return createElement("span", "", meter, ` ${Math.round(fraction * 100)}%`);
-}
-
-// typescript/src/token-claims.ts
-function readUserClaims(token) {
-  try {
-    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes));
-    return { iss, webid, sub };
-  } catch {
-    return {};
-  }
-}
-function findUserKey(token) {
-  const { iss, webid, sub } = readUserClaims(token);
-  const subject = webid ?? sub;
-  return subject === void 0 ? void 0 : JSON.stringify([iss, subject]);
 }
 
 // console/src/examples.ts
