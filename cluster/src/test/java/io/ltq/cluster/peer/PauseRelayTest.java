@@ -25,7 +25,7 @@ class PauseRelayTest {
         ScriptedFetcher owner = new ScriptedFetcher();
         ScriptedFetcher peer = new ScriptedFetcher();
         ScriptedFetcher newcomer = new ScriptedFetcher();
-        cluster.startNode(CONFIG, owner, 1);
+        Node ownerNode = cluster.startNode(CONFIG, owner, 1);
         Node peerNode = cluster.startNode(CONFIG, peer, 1);
         cluster.connectNodes();
         List<Pause> pauses = List.of(
@@ -42,6 +42,7 @@ class PauseRelayTest {
 
         pauses.forEach(owner.sharedPauses::addOwnPause);
         awaitPauses(peer, pauses);
+        ownerNode.fetcher.close();
         cluster.setMembers(List.of(peerNode, cluster.startNode(CONFIG, newcomer, 1)));
 
         awaitPauses(newcomer, pauses);
