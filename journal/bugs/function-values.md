@@ -15,6 +15,10 @@ true, `STR` of a blank node, `ENCODE_FOR_URI` of `%`, `LANGMATCHES`, `STRLANG` w
 `REPLACE` and its patterns that match the empty string, and case conversion in the default locale. `PatternFormatter` abbreviates only
 literals that are tokens.
 
+About 70,000 expressions, every function over 52 terms or their pairs, were then compared with Oxigraph. That found the missing canonical
+form in `xsd:string` of dates and durations. The other differences were Oxigraph's normalization of stored terms, operators that only one of
+the two extends, and cases in which the specification has ltq's result, such as NaN under `<` and the effective boolean value of a tagged string.
+
 ## Cost
 `ArqCorrections` gives the verifier and the property tests the corrected comparisons, date parts, `STR` and `SUBSTR`. For the rarer
 corrections, the verifier still has Jena's values.

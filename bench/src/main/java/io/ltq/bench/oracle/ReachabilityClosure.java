@@ -160,7 +160,9 @@ public final class ReachabilityClosure {
     /** The target of a redirect stands for the redirecting URL, and is not thereby in scope under its own. */
     private boolean isInScope(String url) {
         List<String> prefixes = reachability.within();
-        return prefixes == null || seedUrls.contains(url) || prefixes.stream().anyMatch(url::startsWith);
+        return prefixes == null
+                || seedUrls.contains(url)
+                || prefixes.stream().anyMatch(prefix -> UrlPrefixes.hasPrefix(url, prefix));
     }
 
     private void addUrl(@Nullable String firstUrl) {

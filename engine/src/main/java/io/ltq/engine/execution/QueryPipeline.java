@@ -4,6 +4,7 @@ import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.IncompletePattern;
 import io.ltq.api.LtqException;
+import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
@@ -42,6 +43,9 @@ final class QueryPipeline {
     private static final String OUTDATED_LOG_HINT = "An earlier release started this query, and its log may lack links "
             + "that this release's rule follows. Submit the query again for a complete answer.";
 
+    /** Fewer documents do not predict the memory that the others need. */
+    private static final int MIN_PROJECTED_DOCUMENT_COUNT = 1_000;
+
     private enum Phase {
         /** Only pinned documents are evaluated, so the logged rows are found again before any other. */
         RESTORING,
@@ -66,6 +70,7 @@ final class QueryPipeline {
     private final ManifestWriter manifest;
     private final EvaluationDeadline evaluationDeadline;
     private final EvaluationDeadline guardDeadline;
+    private final long maxMemoryBytes;
     /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
     private final boolean isLogOutdated;
 
@@ -84,6 +89,7 @@ final class QueryPipeline {
         delays = new DelayAccount(services.getTimeSource());
         context.state().publishDelays(delays);
         timings = context.timings();
+        maxMemoryBytes = services.config().maxQueryMemoryBytes();
         dictionary = logged.dictionary();
         PreparedQuery query = context.query();
         evaluator =
@@ -333,6 +339,8 @@ final class QueryPipeline {
             stopFetching(Reason.LIMIT_REACHED);
         } else if (isCancelled) {
             stopFetching(Reason.CANCELLED);
+        } else if (isOutgrowingMemory()) {
+            stopFetching(Reason.MAX_DOCUMENTS);
         } else if (!isPastDeadline()) {
             return sendRequests();
         } else {
@@ -343,6 +351,27 @@ final class QueryPipeline {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns whether the query has used most of its memory, and its pending documents would need more than the rest if
+     * they are like those read. The rest is then kept for the rows and the manifest.
+     */
+    private boolean isOutgrowingMemory() {
+        if (traversal.getDocuments().getSize() < MIN_PROJECTED_DOCUMENT_COUNT) {
+            return false;
+        }
+        long bytes = dictionary.getRetainedBytes()
+                + traversal.getDocumentBytes()
+                + evaluator.getRetainedBytes()
+                + context.state().getRows().getRetainedBytes();
+        if (bytes <= maxMemoryBytes / 4 * 3) {
+            return false;
+        }
+        ExecutionSnapshot snapshot = takeSnapshot();
+        int readCount = snapshot.getCount(Outcome.READ);
+        return readCount >= MIN_PROJECTED_DOCUMENT_COUNT
+                && bytes + bytes / readCount * snapshot.pendingCount() > maxMemoryBytes;
     }
 
     private boolean sendRequests() {

@@ -42,10 +42,11 @@ final class QueryTimings {
         nowNanos = timeSource.getNanos();
     }
 
-    /** Reads the clock and charges the time since the last reading to {@code activity}. */
+    /** Reads the clock and charges the time since the last reading to {@code activity}, apart from a long pause. */
     void finishActivity(Activity activity) {
-        long elapsedNanos = timeSource.getNanos() - nowNanos;
-        nowNanos += elapsedNanos;
+        long startNanos = nowNanos;
+        nowNanos = timeSource.getNanos();
+        long elapsedNanos = Math.min(nowNanos - startNanos, ResourceAccount.MAX_SLICE_CHARGE_NANOS);
         totalCpuNanos += elapsedNanos;
         cpuNanosByActivity[activity.ordinal()] += elapsedNanos;
     }

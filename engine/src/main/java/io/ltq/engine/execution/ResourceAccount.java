@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds one query's usage to the engine's statistics and enforces its limits. Confined to the query's thread. */
 final class ResourceAccount {
     /** Slices are timed by the clock, so a longer one is taken to include a pause of the whole process. */
-    private static final long MAX_SLICE_CHARGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long MAX_SLICE_CHARGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Queries below this size are left to admission control, until the total exceeds {@link #MAX_OVERCOMMIT_FACTOR}. */
     private static final long LARGE_QUERY_BYTES = 32L << 20;

@@ -3,9 +3,12 @@ package io.ltq.engine.reachability;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.ByteSearch;
-import java.util.Arrays;
+import io.ltq.engine.spi.UrlPaths;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Maps IRIs, given in UTF-8, to document URLs, and tests those against {@code reachability.within}. Immutable. */
@@ -17,15 +20,19 @@ public final class DocumentScope {
     private static final long HTTPS_CASE_BITS = 0x2020202020L;
     private static final int HTTP_LENGTH = "http://".length();
 
+    private static final Pattern URL_PARTS = Pattern.compile(
+            "(?<scheme>https?://)(?:[^/?]*@)?(?<authority>[^/?]*)(?<path>/[^?]*)?(?<query>.*)",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
     /** Contains every URL. */
     public static final DocumentScope UNRESTRICTED = new DocumentScope(null);
 
-    private final byte[][] prefixes;
+    private final List<String> prefixes;
 
     DocumentScope(@Nullable List<String> within) {
         prefixes = Objects.requireNonNullElse(within, List.of("")).stream()
-                .map(prefix -> prefix.getBytes(UTF_8))
-                .toArray(byte[][]::new);
+                .map(DocumentScope::normalizePrefix)
+                .toList();
     }
 
     /** Returns {@code iri} without its fragment, or null if it is not an http(s) IRI. */
@@ -44,17 +51,38 @@ public final class DocumentScope {
     }
 
     public boolean isUnrestricted() {
-        return prefixes.length == 1 && prefixes[0].length == 0;
+        return prefixes.contains("");
     }
 
+    /** Tests the URL that would be requested, which {@code /alice/%2e%2e/bob} shows to differ from the one written. */
     public boolean containsUrl(byte[] bytes, int offset, int length) {
-        for (byte[] prefix : prefixes) {
-            if (prefix.length <= length
-                    && Arrays.equals(bytes, offset, offset + prefix.length, prefix, 0, prefix.length)) {
-                return true;
-            }
+        if (isUnrestricted()) {
+            return true;
         }
-        return false;
+        String url = normalizeUrl(new String(bytes, offset, length, UTF_8), "/");
+        return prefixes.stream().anyMatch(url::startsWith);
+    }
+
+    /** A prefix may end within a host or a segment, so it is normalized as if that went on. */
+    private static String normalizePrefix(String prefix) {
+        return StringUtils.chop(normalizeUrl(prefix + "x", ""));
+    }
+
+    private static String normalizeUrl(String url, String emptyPath) {
+        Matcher parts = URL_PARTS.matcher(url);
+        if (!parts.matches()) {
+            return url;
+        }
+        // String.toLowerCase is quadratic for some characters.
+        String origin = (parts.group("scheme") + parts.group("authority"))
+                .codePoints()
+                .map(Character::toLowerCase)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+        String defaultPort = origin.startsWith("https") ? ":443" : ":80";
+        return (origin.endsWith(defaultPort) ? origin.substring(0, origin.length() - defaultPort.length()) : origin)
+                + (parts.group("path") == null ? emptyPath : UrlPaths.normalizePath(parts.group("path")))
+                + UrlPaths.normalizeEscapes(parts.group("query"));
     }
 
     private static boolean hasHttpScheme(byte[] bytes, int offset, int length) {

@@ -17,6 +17,7 @@ import io.ltq.engine.traversal.graph.DocumentTable;
 import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.OutgoingLinks;
 import io.ltq.engine.traversal.graph.PinnedDocument;
+import io.ltq.engine.traversal.graph.RedirectChains;
 import io.ltq.engine.traversal.graph.RequiredDocuments;
 import io.ltq.engine.traversal.graph.TripleQueue;
 import io.ltq.engine.traversal.loading.DocumentLoader;
@@ -90,6 +91,7 @@ public final class Traversal {
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
         documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
         frontier = plan.createFrontier(documents);
+        documents.setFurtherLinkListener(frontier::addFurtherLink);
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         prioritizer = new RequestPrioritizer(evaluator);
         plan.rule().seeds().forEach(documents::addSeed);
@@ -110,6 +112,7 @@ public final class Traversal {
     public boolean hasWork() {
         return isProcessingDocument()
                 || !restorableDocuments.isEmpty()
+                || documents.getRedirects().hasDecision()
                 || loader.hasWork()
                 || hasDocumentsToSkip()
                 || (demand != null && demand.hasIdleWork());
@@ -164,6 +167,8 @@ public final class Traversal {
         }
         if (openedCount + backgroundCount > 0) {
             loader.flushRequests();
+        } else if (frontier.getOpenCount() == 0 && !hasWork()) {
+            documents.getRedirects().failDeferredRedirects();
         }
         return openedCount == REQUESTS_PER_BATCH || (!unsentBackgroundDocuments.isEmpty() && !isBackgroundPaused());
     }
@@ -219,6 +224,7 @@ public final class Traversal {
             stopOutcomes =
                     new StopOutcomes(DocumentOutcome.ofReason(reason), DocumentOutcome.ofReason(unrequestedReason));
             loader.stopLoading();
+            documents.getRedirects().failDeferredRedirects();
             if (demand != null) {
                 demand.closeInput();
             }
@@ -282,10 +288,12 @@ public final class Traversal {
     }
 
     public long getRetainedBytes() {
-        return documents.getRetainedBytes()
-                + extractor.getRetainedBytes()
-                + required.getRetainedBytes()
-                + loader.getRetainedBytes();
+        return getDocumentBytes() + loader.getRetainedBytes();
+    }
+
+    /** Returns the part of {@link #getRetainedBytes} that lasts until the query ends. */
+    public long getDocumentBytes() {
+        return documents.getRetainedBytes() + extractor.getRetainedBytes() + required.getRetainedBytes();
     }
 
     /** Sets the expansion permit, if any, to the size that the query is expected to reach. Requires that it has no work. */
@@ -347,6 +355,9 @@ public final class Traversal {
     private int settleNextDocument(int stepBudget) {
         if (!restorableDocuments.isEmpty()) {
             restoreDocument(restorableDocuments.remove());
+        } else if (documents.getRedirects().hasDecision()) {
+            RedirectChains.Decision decision = documents.getRedirects().takeDecision();
+            settleDocument(decision.document(), decision.outcome(), IntArrays.EMPTY_ARRAY);
         } else if (stopOutcomes != null && hasDocumentsToSkip()) {
             skipDocument(documents.getDocument(nextSkipIndex++), stopOutcomes);
         } else {
@@ -404,7 +415,9 @@ public final class Traversal {
             Document document = documents.getDocument(documentIndex);
             frontier.closeRequest(document, outcome.kind());
             prioritizer.closeRequest(document);
-            settleDocument(document, outcome, triples);
+            if (!documents.getRedirects().deferRedirect(document, outcome)) {
+                settleDocument(document, outcome, triples);
+            }
         }
     }
 }

@@ -52,6 +52,8 @@ class FunctionValuesTest {
             xsd:boolean("NaN"^^xsd:double)                                 => false
             xsd:integer(" 007 ")                                           => 7
             xsd:integer("1"@en)                                            => error
+            xsd:string("2020-01-01T00:00:05.250+00:00"^^xsd:dateTime)      => "2020-01-01T00:00:05.25Z"
+            xsd:string("PT36H"^^xsd:duration)                              => "P1DT12H"
             xsd:string(007)                                                => "7"
             xsd:string("0.1"^^xsd:float)                                   => "0.1"
             xsd:string(1e7)                                                => "1.0E7"

@@ -14,6 +14,7 @@ import org.apache.jena.datatypes.TypeMapper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,17 +105,56 @@ class UntrustedQueryTest {
         ErrorCode memory = ErrorCode.MEMORY_LIMIT_EXCEEDED;
         String millionCharacters = chainBindings("'a'", "CONCAT(?v, ?v)", 20);
         return Stream.of(
-                arguments("FILTER REGEX('" + "a".repeat(60) + "', '(.*a){20}b')", cpu, "character operations"),
+                arguments("FILTER REGEX('" + "a".repeat(60) + "', '(.*a){20}\\\\1b')", cpu, "character operations"),
                 arguments(
-                        "FILTER(REPLACE('" + "a".repeat(60) + "', '(.*a){20}b', '') || true)",
+                        "FILTER(REPLACE('" + "a".repeat(60) + "', '(.*a){20}\\\\1b', '') || true)",
                         cpu,
                         "character operations"),
                 arguments("FILTER REGEX('', '" + "(a?|b?)".repeat(60) + "(?!)')", cpu, "character operations"),
                 arguments("FILTER REGEX('', '(^{2000000000}){2000000000}')", cpu, "character operations"),
                 arguments(millionCharacters + "FILTER CONTAINS(?v20, CONCAT(?v19, 'b'))", cpu, "character operations"),
-                arguments(millionCharacters + "FILTER REGEX(?v20, '(a|b)*c')", memory, "repeats a group"),
+                arguments(millionCharacters + "FILTER REGEX(?v20, '(a|b)*\\\\1c')", memory, "repeats a group"),
                 arguments(millionCharacters + "FILTER(REPLACE(?v20, 'a', ?v20))", memory, "REPLACE produces"),
                 arguments(chainBindings("'a'", "CONCAT(?v, ?v)", 60), memory, "CONCAT produces"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            REGEX(?text, "(.*)Graz(.*)")                                    => false
+            REGEX(CONCAT(?text, "Graz"), "^(\\\\w+ )*Graz")                 => true
+            REGEX(?text, "^(\\\\w+ )*Graz")                                 => false
+            REGEX(?text, "(.*m){20}x", "i")                                 => false
+            REPLACE(CONCAT(?text, "Graz."), "^(\\\\w+ )*(G.*)", "$2$1")     => "Graz.ipsum "
+            STRLEN(REPLACE(CONCAT("a1 ", ?text, "b2"), "[a-z ]*x|\\\\d", "")) => 393219
+            """)
+    void matchesLongTextWithoutBacktracking(String expression, String expected) {
+        String bindings = chainBindings("'lorem ipsum '", "CONCAT(?v, ?v)", 15);
+        EvaluationDriver driver =
+                startQuery("SELECT (" + expression + " AS ?result) { " + bindings + " BIND(?v15 AS ?text) }");
+
+        assertThat(driver.finishQuery().formatRows()).containsExactly(expected);
+    }
+
+    @Test
+    void searchesTextOfLargestDocument() {
+        EvaluationDriver driver =
+                startQuery("SELECT (CONTAINS(LCASE(?text), 'graz') || REGEX(?text, 'Graz') AS ?v) { ?s :p ?text }");
+        driver.addDocument(
+                "http://example.org/d0",
+                EvaluationDriver.parseTurtle(":a :p '" + "lorem ipsum ".repeat(2_700_000) + "' ."));
+
+        assertThat(driver.finishQuery().formatRows()).containsExactly("false");
+    }
+
+    @Test
+    void chargesForLengthOfCharacterClass() {
+        String members = IntStream.range(0, 900)
+                .mapToObj(index -> Character.toString(0x4E00 + 2 * index))
+                .collect(Collectors.joining());
+        EvaluationDriver driver =
+                startQuery("ASK { FILTER REGEX('" + "\u0416".repeat(10_000) + "', '[" + members + "]') }");
+
+        assertThat(driver.finishQuery().getEvaluator().getStepCount()).isGreaterThan(10_000L * 900 / 64 / 8);
     }
 
     @Test

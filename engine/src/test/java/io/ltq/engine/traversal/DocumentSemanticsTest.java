@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.Completeness;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.rdf.IndexedDocument;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What counts as a document's data, and how each kind of response appears in the manifest. */
@@ -117,5 +119,43 @@ class DocumentSemanticsTest {
         assertThat(Simulation.summarizeManifest(simulation.runQuery(NAMES_QUERY)))
                 .hasSize(11)
                 .containsEntry("a".repeat(11), "too_many_redirects");
+    }
+
+    /** The chain from r0 has 11 redirects, and the one from r8, to which "late" links, has 3. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2_000})
+    void followsShortRedirectChainThatLongerOneJoins(int linkDelayMillis) {
+        for (int index = 0; index < 11; index++) {
+            web.putResponse("r" + index, SimulatedWeb.createRedirect("r" + (index + 1)));
+        }
+        web.putTurtle("r11", "<r8> :name 'End' .");
+        web.putTurtle("me", "<me> :next <r0>, <late> .");
+        web.putTurtle("late", "<late> :next <r8> .");
+        web.setDelayMillis(path -> path.equals("late") ? linkDelayMillis : 10);
+
+        QueryHandle query = simulation.runQuery("SELECT ?name { <me> :next+ ?x . ?x :name ?name }");
+
+        assertThat(query.getRowCount()).isOne();
+        assertThat(Simulation.getEnd(query).reasons()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://pods.test/alice/,      https://pods.test/alice/%2e%2e/bob/card, false",
+        "https://pods.test/alice/,      https://pods.test/alice/x/.%2E/%2e./bob, false",
+        "https://pods.test,             https://pods.test@other.test/card,       false",
+        "https://pods.test/alice/,      https://pods.test/bob/%2e%2e/alice/card, true",
+        "https://pods.test/alice/,      HTTPS://Pods.Test:443/%61lice/card,      true",
+        "https://PODS.test/j%c3%bcrgen, https://pods.test/j\u00FCrgen/card,       true",
+        "https://pods.test/alice/.,     https://pods.test/alice/card,            false",
+        "https://,                      https://pods.test/card,                  true"
+    })
+    void appliesWithinToNormalizedUrl(String prefix, String link, boolean isFollowed) {
+        web.putTurtle("me", "<me> :next <" + link + "> .");
+
+        QueryHandle query = simulation.runQuery(Simulation.createRequest("SELECT * { <me> :next ?x . ?x :name ?name }")
+                .setReachability(new Reachability(Reachability.Rule.QUERY, null, List.of(prefix))));
+
+        assertThat(Simulation.summarizeManifest(query)).hasSize(isFollowed ? 2 : 1);
     }
 }

@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TraversalBudgetTest {
     private static final String POSTS_QUERY = "SELECT * { <me> :follows ?f . ?f :item ?post . ?post :text ?text }";
@@ -48,6 +50,42 @@ class TraversalBudgetTest {
         assertThat(Simulation.getEnd(query).reasons()).isEqualTo(Map.of(Reason.MAX_DOCUMENTS, 199_006));
         assertThat(query.getRowCount()).isEqualTo(997);
         assertThat(query.getRetainedBytes()).isLessThan(2_000_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"QUERY", "DEMAND"})
+    void hubDoesNotDisplaceLinksThatItSharesWithSlowFriend(Reachability.Rule rule) {
+        web.putTurtle(
+                "hub",
+                createLinks("hub", "hub/", 2_000)
+                        + createLinks("hub", "friend/", 3)
+                        + createLinks("hub", "tail/", 2_000));
+        web.putTurtle("friend/2", "<friend/2> :item <nested> .");
+
+        QueryHandle query = simulation.runQuery(Simulation.createRequest(POSTS_QUERY.replace(":item", ":item+"))
+                .setReachability(Reachability.ofRule(rule))
+                .setMaxDocuments(200));
+
+        assertThat(Simulation.summarizeManifest(query))
+                .containsAllEntriesOf(
+                        Map.of("friend/0", "read", "friend/1", "read", "friend/2", "read", "nested", "read"));
+        assertThat(Simulation.getEnd(query).counts()).containsEntry(Outcome.READ, 200);
+    }
+
+    @Test
+    void endsAsPartialBeforeDocumentsExhaustMemory() {
+        Simulation limited = new Simulation(
+                new EngineConfig(16L << 20, 128L << 20, Duration.ofMinutes(1), 1L << 30, LinkPriority.FAIR_SHARE));
+        limited.getWeb().putTurtle("me", createLinks("me", "post/", 12_000));
+        limited.getWeb().setDelayMillis(path -> Math.floorMod(path.hashCode(), 2_000));
+        limited.getWeb()
+                .setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :text '" + path.repeat(200) + "' ."));
+
+        QueryHandle query =
+                limited.runQuery("SELECT (COUNT(?text) AS ?count) { <me> :item ?post . ?post :text ?text }");
+
+        assertThat(Simulation.getEnd(query).reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
+        assertThat(Simulation.getEnd(query).counts().get(Outcome.READ)).isGreaterThan(2_000);
     }
 
     @Test

@@ -1,15 +1,13 @@
 package io.ltq.fetch.pod;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.ltq.engine.spi.UrlPaths;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HexFormat;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +22,11 @@ final class UrlNormalizer {
     private static final int MAX_LABEL_LENGTH = 63;
     private static final String LABEL_PATTERN = "[a-z0-9_*-]{1," + MAX_LABEL_LENGTH + "}+";
     private static final Pattern HOST_NAME = Pattern.compile(LABEL_PATTERN + "(?:\\." + LABEL_PATTERN + ")*+");
-    private static final HexFormat HEX = HexFormat.of().withUpperCase();
     private static final int MAX_PORT = 65_535;
 
     private static final String LABEL_CHARACTERS = "abcdefghijklmnopqrstuvwxyz0123456789-_";
-    private static final String UNRESERVED_CHARACTERS = LABEL_CHARACTERS + "ABCDEFGHIJKLMNOPQRSTUVWXYZ.~";
-    private static final boolean[] LABEL = createTable(LABEL_CHARACTERS);
-    private static final boolean[] UNRESERVED = createTable(UNRESERVED_CHARACTERS);
-    private static final boolean[] PATH_OR_QUERY = createTable(UNRESERVED_CHARACTERS + "!$&'()*+,;=:@/?");
+    private static final boolean[] LABEL = createTable(character -> LABEL_CHARACTERS.indexOf(character) >= 0);
+    private static final boolean[] PATH_OR_QUERY = createTable(UrlPaths::isAllowed);
 
     private UrlNormalizer() {}
 
@@ -68,8 +63,8 @@ final class UrlNormalizer {
         if (host == null || port == 0 || port > MAX_PORT) {
             return null;
         }
-        String path = parts.group(4) == null ? "/" : removeDotSegments(normalizeEscapes(parts.group(4)));
-        String query = parts.group(5) == null ? "" : normalizeEscapes(parts.group(5));
+        String path = parts.group(4) == null ? "/" : UrlPaths.normalizePath(parts.group(4));
+        String query = parts.group(5) == null ? "" : UrlPaths.normalizeEscapes(parts.group(5));
         return scheme + "://" + host + (port == defaultPort ? "" : ":" + port) + path + query;
     }
 
@@ -133,52 +128,13 @@ final class UrlNormalizer {
         return host.length() <= MAX_HOST_LENGTH && HOST_NAME.matcher(host).matches() ? host : null;
     }
 
-    /** Decodes escaped unreserved characters, and escapes in upper case what a URL cannot contain. */
-    private static String normalizeEscapes(String component) {
-        byte[] bytes = component.getBytes(UTF_8);
-        StringBuilder result = new StringBuilder(bytes.length);
-        int index = 0;
-        while (index < bytes.length) {
-            int octet = bytes[index++] & 0xff;
-            boolean escaped = octet == '%'
-                    && index + 1 < bytes.length
-                    && HexFormat.isHexDigit(bytes[index])
-                    && HexFormat.isHexDigit(bytes[index + 1]);
-            if (escaped) {
-                octet = HexFormat.fromHexDigit(bytes[index]) * 16 + HexFormat.fromHexDigit(bytes[index + 1]);
-                index += 2;
-            }
-            if (contains(escaped ? UNRESERVED : PATH_OR_QUERY, octet)) {
-                result.append((char) octet);
-            } else {
-                result.append('%').append(HEX.toHexDigits((byte) octet));
-            }
-        }
-        return result.toString();
-    }
-
-    private static String removeDotSegments(String path) {
-        Deque<String> segments = new ArrayDeque<>();
-        for (String segment : path.substring(1).split("/", -1)) {
-            if (segment.equals("..")) {
-                segments.pollLast();
-            } else if (!segment.equals(".")) {
-                segments.add(segment);
-            }
-        }
-        if (path.endsWith("/.") || path.endsWith("/..")) {
-            segments.add("");
-        }
-        return "/" + String.join("/", segments);
-    }
-
     private static boolean contains(boolean[] table, int character) {
         return character < table.length && table[character];
     }
 
-    private static boolean[] createTable(String characters) {
+    private static boolean[] createTable(IntPredicate isMember) {
         boolean[] table = new boolean[128];
-        characters.chars().forEach(character -> table[character] = true);
+        IntStream.range(0, table.length).forEach(character -> table[character] = isMember.test(character));
         return table;
     }
 }

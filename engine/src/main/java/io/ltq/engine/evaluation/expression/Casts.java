@@ -49,6 +49,12 @@ final class Casts {
         if (value.isBoolean()) {
             return NodeValue.makeString(Boolean.toString(value.getBoolean()));
         }
+        if (value instanceof TemporalValue time) {
+            return NodeValue.makeString(time.formatCanonically());
+        }
+        if (value instanceof DurationValue duration) {
+            return StringFunctions.toLexicalForm(duration.castTo(duration.getDatatypeURI()));
+        }
         return value.isNumber() ? NodeValue.makeString(formatNumber(value)) : StringFunctions.toLexicalForm(value);
     }
 

@@ -45,7 +45,7 @@ public final class ExpressionContext extends FunctionEnvBase {
             return cachedValues[cacheIndex];
         }
         budget.chargeSteps(1);
-        budget.chargeCharacters(dictionary.getLength(term));
+        budget.chargeTerm(dictionary.getLength(term));
         NodeValue value = Literals.toValue(dictionary.decodeNode(term));
         if (dictionary.getLength(term) <= MAX_CACHED_TERM_BYTES) {
             cachedTerms[cacheIndex] = term;

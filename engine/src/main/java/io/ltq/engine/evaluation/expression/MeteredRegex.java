@@ -3,123 +3,154 @@ package io.ltq.engine.evaluation.expression;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.state.StepBudget;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.RegexEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes {@code java.util.regex} charge its work to a step budget.
+ * A regular expression that charges its work to a step budget. Thread-safe.
  *
- * <p>The text counts the matcher's accesses. That alone misses backtracking among alternatives that match the empty
- * string, which reads nothing. So an empty lookahead is added to every alternative and zero-width atom of the pattern:
- * it always succeeds, and under transparent bounds it asks the text for its length.
+ * <p>{@code java.util.regex} searches first, in a {@link MeteredText}. That alone misses backtracking among alternatives
+ * that match the empty string, which reads nothing. So an empty lookahead is added to every alternative and zero-width
+ * atom of the pattern: it always succeeds, and under transparent bounds it asks the text for its length.
+ *
+ * <p>A search that takes more than linear time, or overflows the stack, continues as a {@link RegexSimulation} if the
+ * pattern allows one. That is several times slower on ordinary input.
  */
 public final class MeteredRegex {
     public static final int MAX_PATTERN_LENGTH = 2_000;
 
     private static final String EMPTY_LOOKAHEAD = "(?=)";
-    private static final Pattern TOKEN = Pattern.compile("""
-            (?<zeroWidth> [$^] | \\\\b\\{g} | \\\\[bBAGZz] | \\\\[1-9][0-9]* | \\\\k<\\w+> )
-            | \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPxN]\\{[^}]*} | \\\\c?.
-            | (?<flags> \\(\\?[a-zA-Z-]*[:)] )
-            | (?<count> \\{[0-9,]*} )
-            | (?<classStart> \\[\\^?]? )
-            | (?<operator> \\(\\?(?:<?[=!]|>|<\\w+>) | [(|*+?] )
-            | .
-            """, Pattern.COMMENTS | Pattern.DOTALL);
+    private static final int COMPILATION_COST_PER_TOKEN = 4_096;
+    private static final long MAX_BACKTRACKING_ACCESSES = 100_000;
+    private static final long MAX_BACKTRACKING_ACCESSES_PER_CHARACTER = 8;
 
-    private MeteredRegex() {}
+    private final int mask;
+    private final Pattern pattern;
+    private final int longestClassLength;
+    private final List<RegexToken> tokens;
+
+    /** Null until it is needed. Threads that compile it at the same time get equal results. */
+    private volatile @Nullable RegexProgram program;
 
     /** Compiles {@code source} with the XPath {@code flags}; throws an unchecked exception if either is malformed. */
-    static Pattern compilePattern(String source, String flags) {
+    MeteredRegex(String source, String flags) {
         if (source.length() > MAX_PATTERN_LENGTH) {
             throw new LtqException(
                     ErrorCode.CPU_LIMIT_EXCEEDED,
                     "a regular expression has " + source.length() + " characters; the limit is " + MAX_PATTERN_LENGTH);
         }
-        String pattern = flags.contains("q") ? Pattern.quote(source) : instrumentPattern(source, flags.contains("x"));
-        return Pattern.compile(pattern, RegexEngine.makeMask(flags) & ~Pattern.COMMENTS);
+        mask = RegexEngine.makeMask(flags) & ~Pattern.COMMENTS;
+        tokens = flags.contains("q")
+                ? List.of(new RegexToken(RegexToken.Kind.OTHER, Pattern.quote(source)))
+                : RegexToken.splitPattern(source, flags.contains("x"));
+        pattern = Pattern.compile(instrumentTokens(tokens), mask);
+        longestClassLength = tokens.stream()
+                .filter(token -> token.kind() == RegexToken.Kind.CLASS)
+                .mapToInt(token -> token.text().length())
+                .max()
+                .orElse(0);
     }
 
-    static Matcher createMatcher(Pattern pattern, String text, StepBudget budget) {
-        return pattern.matcher(new MeteredText(text, budget)).useTransparentBounds(true);
+    /** Without {@code capturesGroups}, a match may have the bounds of group 0 only. */
+    Search startSearch(String text, StepBudget budget, boolean capturesGroups) {
+        return new Search(text, budget, capturesGroups);
     }
 
-    private static String instrumentPattern(String source, boolean ignoresWhitespace) {
+    private @Nullable RegexProgram compileProgram(StepBudget budget) {
+        if (program == null) {
+            budget.chargeCharacters((long) COMPILATION_COST_PER_TOKEN * tokens.size());
+            program = RegexProgram.compileTokens(tokens, mask);
+        }
+        return program;
+    }
+
+    private static String instrumentTokens(List<RegexToken> tokens) {
         StringBuilder result = new StringBuilder();
-        int classDepth = 0;
         boolean followsAtom = false;
-        for (Matcher token = TOKEN.matcher(source); token.find(); ) {
-            String text = token.group();
-            if (token.group("classStart") != null) {
-                classDepth++;
+        for (RegexToken token : tokens) {
+            String text = token.text();
+            RegexToken.Kind kind = token.kind();
+            // Java accepts both, unlike XPath: the first repeats the empty string, the second changes the tokenization.
+            if ((kind == RegexToken.Kind.COUNT && !followsAtom)
+                    || (kind == RegexToken.Kind.FLAGS && text.contains("x"))) {
+                throw new ExprEvalException("unexpected " + text + " in the pattern");
             }
-            if (classDepth > 0) {
-                classDepth -= text.equals("]") ? 1 : 0;
-                result.append(text);
-                followsAtom = true;
-            } else if (!(ignoresWhitespace && text.isBlank())) {
-                result.append(instrumentToken(token, followsAtom));
-                followsAtom = Stream.of("operator", "count", "flags").allMatch(name -> token.group(name) == null);
+            if (kind == RegexToken.Kind.ZERO_WIDTH) {
+                result.append("(?:" + EMPTY_LOOKAHEAD).append(text).append(')');
+            } else {
+                result.append((text.equals("|") || text.equals(")")) ? EMPTY_LOOKAHEAD : "")
+                        .append(text);
             }
+            followsAtom =
+                    kind != RegexToken.Kind.OPERATOR && kind != RegexToken.Kind.COUNT && kind != RegexToken.Kind.FLAGS;
         }
         return result.toString();
     }
 
-    private static String instrumentToken(Matcher token, boolean followsAtom) {
-        String text = token.group();
-        // Java accepts both, unlike XPath: the first repeats the empty string, the second changes the tokenization.
-        if ((token.group("count") != null && !followsAtom) || (token.group("flags") != null && text.contains("x"))) {
-            throw new ExprEvalException("unexpected " + text + " at index " + token.start() + " of the pattern");
-        }
-        if (token.group("zeroWidth") != null) {
-            return "(?:" + EMPTY_LOOKAHEAD + text + ")";
-        }
-        return text.equals("|") || text.equals(")") ? EMPTY_LOOKAHEAD + text : text;
-    }
-
-    private static final class MeteredText implements CharSequence {
-        private static final int ACCESSES_PER_CHARGE = 256;
-        /** A step of the matcher takes several times as long as copying a character. */
-        private static final int CHARACTERS_PER_ACCESS = 4;
-
+    /** The matches in one text, from left to right. Not thread-safe. */
+    final class Search {
         private final String text;
         private final StepBudget budget;
-        private int accessCount;
+        private final boolean capturesGroups;
+        private final MeteredText meteredText;
+        private final Matcher matcher;
+        private @Nullable RegexSimulation simulation;
+        private int startIndex;
 
-        MeteredText(String text, StepBudget budget) {
+        private Search(String text, StepBudget budget, boolean capturesGroups) {
             this.text = text;
             this.budget = budget;
+            this.capturesGroups = capturesGroups;
+            meteredText = new MeteredText(text, budget, longestClassLength);
+            matcher = pattern.matcher(meteredText).useTransparentBounds(true);
+            meteredText.limitAccesses(
+                    MAX_BACKTRACKING_ACCESSES + MAX_BACKTRACKING_ACCESSES_PER_CHARACTER * text.length());
         }
 
-        @Override
-        public int length() {
-            countAccess();
-            return text.length();
+        int getGroupCount() {
+            return matcher.groupCount();
         }
 
-        @Override
-        public char charAt(int index) {
-            countAccess();
-            return text.charAt(index);
-        }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return text.substring(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text;
-        }
-
-        private void countAccess() {
-            if (++accessCount % ACCESSES_PER_CHARGE == 0) {
-                budget.chargeCharacters((long) ACCESSES_PER_CHARGE * CHARACTERS_PER_ACCESS);
+        /** Returns the start and end of each group of the next match, or -1 for one that took no part; null at the end. */
+        int @Nullable [] findNextMatch() {
+            if (startIndex > text.length()) {
+                return null;
             }
+            int[] bounds = simulation == null ? findByBacktracking() : simulation.findMatch(startIndex);
+            if (bounds != null) {
+                budget.chargeCharacters(bounds.length);
+                startIndex = bounds[1] + (bounds[0] == bounds[1] ? 1 : 0);
+            }
+            return bounds;
+        }
+
+        private int @Nullable [] findByBacktracking() {
+            try {
+                return matcher.find(startIndex) ? listBounds() : null;
+            } catch (MeteredText.AccessLimitException | StackOverflowError e) {
+                // java.util.regex recurses once per repetition of a group, and has no depth limit of its own.
+                if (compileProgram(budget) == null && e instanceof StackOverflowError) {
+                    throw new LtqException(
+                            ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                            "a regular expression that needs backtracking repeats a group too often; repeat a character"
+                                    + " class instead, such as [ab]* for (a|b)*");
+                }
+            }
+            meteredText.limitAccesses(Long.MAX_VALUE);
+            RegexProgram compiled = program;
+            simulation = compiled == null ? null : new RegexSimulation(compiled, text, budget, capturesGroups);
+            return simulation == null ? findByBacktracking() : simulation.findMatch(startIndex);
+        }
+
+        private int[] listBounds() {
+            int[] bounds = new int[2 + (capturesGroups ? 2 * matcher.groupCount() : 0)];
+            Arrays.setAll(bounds, index -> index % 2 == 0 ? matcher.start(index / 2) : matcher.end(index / 2));
+            return bounds;
         }
     }
 }

@@ -3,10 +3,7 @@ package io.ltq.engine.evaluation.expression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.IntFunction;
 import org.apache.jena.sparql.expr.ExprEvalException;
-import org.jspecify.annotations.Nullable;
 
 /** The replacement argument of REPLACE, in XPath's syntax. Immutable. */
 final class ReplacementTemplate {
@@ -43,12 +40,12 @@ final class ReplacementTemplate {
         texts.add(text.toString());
     }
 
-    /** {@code groupTexts} returns null for a group that took no part in the match. */
-    void appendReplacement(StringBuilder result, IntFunction<@Nullable String> groupTexts) {
+    /** {@code bounds} has the start and end in {@code text} of each group, or -1 if it took no part in the match. */
+    void appendReplacement(StringBuilder result, String text, int[] bounds) {
         for (int index = 0; index < texts.size(); index++) {
             result.append(texts.get(index));
-            if (index < groups.size()) {
-                result.append(Objects.requireNonNullElse(groupTexts.apply(groups.getInt(index)), ""));
+            if (index < groups.size() && bounds[2 * groups.getInt(index)] >= 0) {
+                result.append(text, bounds[2 * groups.getInt(index)], bounds[2 * groups.getInt(index) + 1]);
             }
             ValueLimits.checkStringLength("REPLACE", result.length());
         }

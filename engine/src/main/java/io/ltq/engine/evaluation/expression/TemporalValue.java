@@ -176,6 +176,10 @@ final class TemporalValue extends NodeValue {
         return datatype.equals(getDatatypeURI()) ? this : createLiteral(datatype, localTime, fraction);
     }
 
+    String formatCanonically() {
+        return createLiteral(type.datatype, localTime, fraction).asString().replaceFirst("[+-]00:00$", "Z");
+    }
+
     /** Makes Jena's functions treat this as a value of a known datatype. */
     @Override
     public boolean isDateTime() {

@@ -10,10 +10,17 @@ import io.ltq.api.LtqException;
 public final class StepBudget {
     private static final int CHARACTERS_PER_STEP = 64;
     private static final int MAX_SLICE_STEPS = 100_000;
-    private static final long MAX_EXCESS_CHARACTERS = 64_000_000;
+    // The bounds of the limit on the excess, which grows with the longest term that the slice has read.
+    private static final long MIN_EXCESS_LIMIT = 64_000_000;
+    private static final long MAX_EXCESS_LIMIT = 512_000_000;
+    private static final long EXCESS_PER_TERM_CHARACTER = 256;
 
     private long remainingSteps;
     private long excessCharacters;
+    private long excessLimit = MIN_EXCESS_LIMIT;
+
+    /** The characters that are charged but make no whole step yet. */
+    private long fractionalCharacters;
 
     /** The steps of the earlier slices, plus those that the current one started with. */
     private long grantedSteps;
@@ -23,6 +30,7 @@ public final class StepBudget {
         remainingSteps = Math.max(1, Math.min(stepCount, MAX_SLICE_STEPS));
         grantedSteps = spentSteps + remainingSteps;
         excessCharacters = 0;
+        excessLimit = MIN_EXCESS_LIMIT;
     }
 
     /** Returns the steps of all slices so far. */
@@ -47,19 +55,28 @@ public final class StepBudget {
         remainingSteps -= stepCount;
     }
 
+    /** Charges for reading a term, and allows the work on it in proportion to its length. */
+    public void chargeTerm(int characterCount) {
+        excessLimit = Math.max(
+                excessLimit, Math.min(MAX_EXCESS_LIMIT, MIN_EXCESS_LIMIT + EXCESS_PER_TERM_CHARACTER * characterCount));
+        chargeCharacters(characterCount);
+    }
+
     /**
      * Charges for characters that an expression reads or writes.
      *
      * @throws LtqException if the expressions of one row have exceeded the limit
      */
     public void chargeCharacters(long characterCount) {
-        remainingSteps -= characterCount / CHARACTERS_PER_STEP;
+        fractionalCharacters += characterCount;
+        remainingSteps -= fractionalCharacters / CHARACTERS_PER_STEP;
+        fractionalCharacters %= CHARACTERS_PER_STEP;
         if (isExhausted()) {
             excessCharacters += characterCount;
-            if (excessCharacters > MAX_EXCESS_CHARACTERS) {
+            if (excessCharacters > excessLimit) {
                 throw new LtqException(
                         ErrorCode.CPU_LIMIT_EXCEEDED,
-                        "string functions and regular expressions took more than " + MAX_EXCESS_CHARACTERS
+                        "string functions and regular expressions took more than " + excessLimit
                                 + " character operations for one solution");
             }
         }

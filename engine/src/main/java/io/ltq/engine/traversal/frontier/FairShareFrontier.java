@@ -6,9 +6,12 @@ import io.ltq.api.Outcome;
 import io.ltq.engine.storage.IntRecords;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>a tier has a limited number of open requests, so that budget remains for the links that those will bring;
  *   <li>within a tier the deepest suppliers go first, which finishes begun chains, and equals take turns.
  * </ul>
+ *
+ * <p>A queued link moves, with all that will be found below it, to a further supplier in a lower tier. Its earlier entry
+ * stays in its list, and is skipped.
  */
 public final class FairShareFrontier extends Frontier {
     /** Deeper suppliers become siblings at this depth, which bounds the cost of updating ancestors. */
@@ -38,6 +44,10 @@ public final class FairShareFrontier extends Frontier {
     private static final int MIN_WINDOW = 16;
     private static final int MAX_WINDOW = 10_000;
 
+    // The fields of an entry.
+    private static final int DOCUMENT_INDEX = 0;
+    private static final int NEXT_ENTRY = 1;
+
     private final DocumentTable documents;
     private final int hubThreshold;
     private final int reservedBudget;
@@ -46,8 +56,11 @@ public final class FairShareFrontier extends Frontier {
     private final SupplierNode root = new SupplierNode(null);
     private final List<Tier> tiers = new ArrayList<>(List.of(new Tier()));
 
-    /** For the index of a queued document, that of the next queued link of its supplier. */
-    private final IntRecords nextQueuedIndexes = new IntRecords(1);
+    /** The entries of the suppliers' lists of links. */
+    private final IntRecords entries = new IntRecords(2);
+
+    private final BitSet queuedIndexes = new BitSet();
+    private final Int2ObjectMap<Document> suppliersByMovedIndex = new Int2ObjectOpenHashMap<>(0);
 
     private SupplierNode[] nodesByDocumentIndex = new SupplierNode[0];
     private int nextTurn;
@@ -79,19 +92,28 @@ public final class FairShareFrontier extends Frontier {
     }
 
     @Override
+    public void addFurtherLink(Document document, Document supplier) {
+        if (queuedIndexes.get(document.getIndex())
+                && findTierIndex(getNode(supplier)) < findTierIndex(getNode(getSupplier(document)))) {
+            suppliersByMovedIndex.put(document.getIndex(), supplier);
+            enqueueLink(countLink(document), document);
+        }
+    }
+
+    @Override
     public void closeRequest(Document document, Outcome outcome) {
         super.closeRequest(document, outcome);
         if (history != null) {
             history.closeRequest(document);
         } else {
-            addOpenCount(getNode(document.getSupplier()), -1);
+            addOpenCount(getNode(getSupplier(document)), -1);
         }
     }
 
     @Override
     public void recordYield(Document document) {
         if (prefersYield) {
-            for (SupplierNode node = getNode(document.getSupplier()); node != null; node = node.parent) {
+            for (SupplierNode node = getNode(getSupplier(document)); node != null; node = node.parent) {
                 node.yieldCount++;
             }
         }
@@ -127,7 +149,7 @@ public final class FairShareFrontier extends Frontier {
 
     /** Counts {@code document} in the subtrees that contain its supplier, and returns the supplier's node. */
     private SupplierNode countLink(Document document) {
-        SupplierNode supplier = getNode(document.getSupplier());
+        SupplierNode supplier = getNode(getSupplier(document));
         for (SupplierNode node = supplier; node != null; node = node.parent) {
             if (node.linkCount++ == hubThreshold) {
                 moveOpenRequestsToHubTier(node);
@@ -137,35 +159,47 @@ public final class FairShareFrontier extends Frontier {
     }
 
     private void enqueueLink(SupplierNode supplier, Document document) {
-        nextQueuedIndexes.extendTo(document.getIndex() + 1);
+        int entry = entries.addRecord();
+        entries.setField(entry, DOCUMENT_INDEX, document.getIndex());
+        queuedIndexes.set(document.getIndex());
         if (supplier.queuedCount++ == 0) {
-            supplier.firstQueuedIndex = document.getIndex();
+            supplier.firstEntry = entry;
             enqueueSupplier(supplier);
         } else {
-            nextQueuedIndexes.setField(supplier.lastQueuedIndex, 0, document.getIndex());
+            entries.setField(supplier.lastEntry, NEXT_ENTRY, entry);
         }
-        supplier.lastQueuedIndex = document.getIndex();
+        supplier.lastEntry = entry;
     }
 
     private @Nullable Document pollTier(Tier tier) {
         for (SupplierNode supplier = tier.suppliers.poll(); supplier != null; supplier = tier.suppliers.poll()) {
-            if (findTier(supplier) == tier) {
-                return removeLink(supplier);
+            if (findTier(supplier) != tier) {
+                // The supplier or an ancestor became a hub after the supplier was queued.
+                enqueueSupplier(supplier);
+                continue;
             }
-            // The supplier or an ancestor became a hub after the supplier was queued.
-            enqueueSupplier(supplier);
+            Document document = removeEntry(supplier);
+            if (queuedIndexes.get(document.getIndex()) && getNode(getSupplier(document)) == supplier) {
+                queuedIndexes.clear(document.getIndex());
+                addOpenCount(supplier, 1);
+                return document;
+            }
         }
         return null;
     }
 
-    private Document removeLink(SupplierNode supplier) {
-        Document document = documents.getDocument(supplier.firstQueuedIndex);
-        addOpenCount(supplier, 1);
+    private Document removeEntry(SupplierNode supplier) {
+        Document document = documents.getDocument(entries.getField(supplier.firstEntry, DOCUMENT_INDEX));
         if (--supplier.queuedCount > 0) {
-            supplier.firstQueuedIndex = nextQueuedIndexes.getField(document.getIndex(), 0);
+            supplier.firstEntry = entries.getField(supplier.firstEntry, NEXT_ENTRY);
             enqueueSupplier(supplier);
         }
         return document;
+    }
+
+    private @Nullable Document getSupplier(Document document) {
+        Document supplier = suppliersByMovedIndex.get(document.getIndex());
+        return supplier != null ? supplier : document.getSupplier();
     }
 
     private void enqueueSupplier(SupplierNode supplier) {
@@ -190,12 +224,16 @@ public final class FairShareFrontier extends Frontier {
     }
 
     private Tier findTier(SupplierNode supplier) {
+        return tiers.get(findTierIndex(supplier));
+    }
+
+    private int findTierIndex(SupplierNode supplier) {
         for (SupplierNode node = supplier; node != null; node = node.parent) {
             if (node.linkCount > hubThreshold) {
-                return tiers.get(node.depth + 1);
+                return node.depth + 1;
             }
         }
-        return tiers.get(0);
+        return 0;
     }
 
     /** Returns the node of {@code supplier}, creating the missing nodes of restored ancestors from the top down. */
@@ -207,7 +245,7 @@ public final class FairShareFrontier extends Frontier {
         Deque<Document> missing = new ArrayDeque<>(1);
         for (Document ancestor = supplier; node == null; node = findNode(ancestor)) {
             missing.push(requireNonNull(ancestor));
-            ancestor = ancestor.getSupplier();
+            ancestor = getSupplier(ancestor);
         }
         for (Document document : missing) {
             node = new SupplierNode(node.depth < MAX_DEPTH ? node : node.parent);

@@ -21,6 +21,9 @@ public abstract class Frontier {
 
     public abstract void addDocument(Document document);
 
+    /** Records that {@code supplier} links to {@code document}, which is known already and need not be queued. */
+    public void addFurtherLink(Document document, Document supplier) {}
+
     /** Removes and returns the next document to request, or returns null if none may be requested now. */
     public final @Nullable Document openRequest() {
         Document document = isBudgetExhausted() ? null : pollDocument();

@@ -15,9 +15,9 @@ final class SupplierNode {
     /** Positive exactly while the node is in a tier's queue, where {@code priority} and {@code turn} order it. */
     int queuedCount;
 
-    // The document indexes at the ends of the linked list of queued links.
-    int firstQueuedIndex;
-    int lastQueuedIndex;
+    // The entries at the ends of the linked list of queued links.
+    int firstEntry;
+    int lastEntry;
 
     float priority;
     int turn;

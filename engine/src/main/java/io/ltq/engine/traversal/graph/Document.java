@@ -36,7 +36,9 @@ public final class Document {
     private static final int HAS_PROFILE_LINKS = 1;
     private static final int IS_SUPPLIER = 2;
     private static final int IS_PINNED = 4;
-    private static final int REDIRECT_COUNT_SHIFT = 3;
+    private static final int REDIRECT_DEPTH_SHIFT = 8;
+    private static final int REDIRECT_DEPTH_MASK = 0xFF;
+    private static final int REDIRECT_COUNT_SHIFT = 16;
 
     private final IntRecords records;
     private final ContentArena contents;
@@ -166,6 +168,15 @@ public final class Document {
     Document followRedirects() {
         Document target = getRedirectTarget();
         return target == null ? this : target.followRedirects();
+    }
+
+    /** See {@link RedirectChains}. */
+    int getRedirectDepth() {
+        return (getField(FLAGS) >>> REDIRECT_DEPTH_SHIFT) & REDIRECT_DEPTH_MASK;
+    }
+
+    void setRedirectDepth(int depth) {
+        setField(FLAGS, getField(FLAGS) + ((depth - getRedirectDepth()) << REDIRECT_DEPTH_SHIFT));
     }
 
     /** Returns the length of the longest known redirect chain that ends here. */

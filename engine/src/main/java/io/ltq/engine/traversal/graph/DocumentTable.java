@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,17 +23,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The documents that one query has reached, which become its manifest. Confined to the query's thread.
  *
- * <p>Invariants: there is one document per URL; the redirects form a forest of depth at most {@link #MAX_REDIRECTS}.
+ * <p>Invariants: there is one document per URL; the redirects form a forest of height at most {@link #MAX_JOINED_REDIRECTS}.
  */
 public final class DocumentTable {
-    /** The length of the longest redirect chain that is followed. */
+    /** The number of redirects that are followed from a seed or a link. */
     public static final int MAX_REDIRECTS = 10;
+
+    /** Bounds the cost of finding the end of a chain that further links have extended. */
+    private static final int MAX_JOINED_REDIRECTS = 100;
 
     private final TermDictionary dictionary;
     private final DocumentScope scope;
     private final Consumer<Document> discoveryListener;
     private final IntRecords records = new IntRecords(Document.FIELD_COUNT);
     private final VisitTable visits = new VisitTable();
+    private final RedirectChains redirects = new RedirectChains();
     private final PatternLosses losses = new PatternLosses(this);
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
@@ -44,6 +49,7 @@ public final class DocumentTable {
     private final IntRecords indexesByUrlTerm = new IntRecords(1);
 
     private BitSet speculativeIndexes = new BitSet();
+    private BiConsumer<Document, Document> furtherLinkListener = (document, supplier) -> {};
 
     public DocumentTable(TermDictionary dictionary, DocumentScope scope, Consumer<Document> discoveryListener) {
         this.dictionary = dictionary;
@@ -51,14 +57,24 @@ public final class DocumentTable {
         this.discoveryListener = discoveryListener;
     }
 
+    /** {@code listener} receives a known document without an outcome, and a supplier that links or redirects to it. */
+    public void setFurtherLinkListener(BiConsumer<Document, Document> listener) {
+        furtherLinkListener = listener;
+    }
+
+    public RedirectChains getRedirects() {
+        return redirects;
+    }
+
     /** Adds the document of {@code seed}, whatever the scope, and returns it. */
     public Document addSeed(String seed) {
-        return addDocument(dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, NO_VISIT);
+        return addDocument(
+                dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, NO_VISIT, 0);
     }
 
     /** Adds the document at {@code urlTerm} without a supplier. */
     public void addRoot(int urlTerm) {
-        addDocument(urlTerm, null, NO_VISIT);
+        addDocument(urlTerm, null, NO_VISIT, 0);
     }
 
     /** Returns whether the document of {@code seed}, after redirects, was read. */
@@ -101,7 +117,7 @@ public final class DocumentTable {
         }
         int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
         int nextIndex = getSize();
-        Document document = addDocument(urlTerm, supplier, visit);
+        Document document = addDocument(urlTerm, supplier, visit, 0);
         if (getSize() > nextIndex) {
             document.setLink(sourceTerm, predicate);
         }
@@ -138,8 +154,7 @@ public final class DocumentTable {
     /** Sets the outcome of {@code document}. A redirect that closes a loop or makes a chain too long is a failure. */
     public void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
         if (outcome instanceof DocumentOutcome.Redirected redirect && !addRedirect(document, redirect.location())) {
-            String detail = "The redirect closes a loop or makes a chain of more than " + MAX_REDIRECTS + " redirects";
-            settleDocument(document, DocumentOutcome.ofFailure(Reason.TOO_MANY_REDIRECTS, detail), triples);
+            settleDocument(document, RedirectChains.FAILURE, triples);
             return;
         }
         contents.storeContent(document, outcome, triples);
@@ -208,10 +223,10 @@ public final class DocumentTable {
             chainEnd = chainEnd.getRedirectTarget();
             chainLength++;
         }
-        if (source.equals(chainEnd) || chainLength > MAX_REDIRECTS) {
+        if (source.equals(chainEnd) || chainLength > MAX_JOINED_REDIRECTS) {
             return false;
         }
-        source.setRedirectTarget(addDocument(locationTerm, source, NO_VISIT));
+        source.setRedirectTarget(addDocument(locationTerm, source, NO_VISIT, source.getRedirectDepth() + 1));
         source.followRedirects().recordIncomingRedirects(chainLength);
         return true;
     }
@@ -222,14 +237,20 @@ public final class DocumentTable {
         return index < 0 ? null : getDocument(index);
     }
 
-    private Document addDocument(int urlTerm, @Nullable Document supplier, int visit) {
+    private Document addDocument(int urlTerm, @Nullable Document supplier, int visit, int redirectDepth) {
         Document document = findDocument(urlTerm);
         if (document == null) {
             document = getDocument(records.addRecord());
             document.setOrigin(urlTerm, supplier, visit);
+            document.setRedirectDepth(redirectDepth);
             indexesByUrlTerm.extendTo(urlTerm + 1);
             indexesByUrlTerm.setField(urlTerm, 0, document.getIndex() + 1);
             discoveryListener.accept(document);
+        } else {
+            redirects.lowerDepth(document, redirectDepth);
+            if (supplier != null && !document.isSettled()) {
+                furtherLinkListener.accept(document, supplier);
+            }
         }
         return document;
     }

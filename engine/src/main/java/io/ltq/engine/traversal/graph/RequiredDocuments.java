@@ -111,6 +111,7 @@ public final class RequiredDocuments implements LinkExtractor {
             throw createFailure(copy, "it is outside reachability.within");
         }
         documents.markUnconditional(document);
+        documents.getRedirects().lowerDepth(document, copy.getRedirectDepth());
         copiesByIndex.put(document.getIndex(), copy);
         unsettledCount++;
         if (document.isSettled()) {

@@ -1,0 +1,79 @@
+package io.ltq.engine.evaluation.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.engine.evaluation.state.StepBudget;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RegexProgramTest {
+    private static final String[] ATOMS = {
+        "a", "b", ".", "[^a]", "[a-c&&[^b]]", "\\w", "\\s", "\\x41", "\\u00E9", "\\pL", "\\.", "\uD83D\uDE00"
+    };
+    private static final String[] QUANTIFIERS = {
+        "", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{1,}", "{0,2}", "{1,3}?"
+    };
+    private static final String[] CHARACTERS = {"a", "a", "b", "c", "A", " ", "\n", ".", "\u00C9", "\uD83D\uDE00"};
+
+    private final Random random = new Random(1);
+
+    @Test
+    void findsTheMatchesOfJavaUtilRegex() {
+        int matchCount = 0;
+        for (int index = 0; index < 20_000; index++) {
+            String source = generateAlternatives(2);
+            int flags = (random.nextBoolean() ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0)
+                    | (random.nextBoolean() ? Pattern.MULTILINE : 0);
+            StringBuilder text = new StringBuilder();
+            random.ints(random.nextInt(12)).forEach(unused -> text.append(chooseText(CHARACTERS)));
+            Matcher expected = Pattern.compile(source, flags).matcher(text);
+            StepBudget budget = new StepBudget();
+            budget.startSlice(Integer.MAX_VALUE);
+
+            int[] bounds = new RegexSimulation(
+                            RegexProgram.compileTokens(RegexToken.splitPattern(source, false), flags),
+                            text.toString(),
+                            budget,
+                            true)
+                    .findMatch(0);
+
+            assertThat(bounds != null).as("%s in %s", source, text).isEqualTo(expected.find());
+            if (bounds != null) {
+                matchCount++;
+                assertThat(bounds).as("%s in %s", source, text).startsWith(expected.start(), expected.end());
+            }
+        }
+        assertThat(matchCount).isBetween(4_000, 16_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(a)\\1", "(?=a)", "(?<!a)b", "(?>a)", "a*+", "\\Ga", "\\R", "\\Qa\\E", "(a{1000}){1000}"})
+    void declinesPatternThatNeedsBacktrackingOrIsTooLarge(String source) {
+        assertThat(RegexProgram.compileTokens(RegexToken.splitPattern(source, false), 0))
+                .isNull();
+    }
+
+    private String generateAlternatives(int depth) {
+        return generateSequence(depth) + (random.nextInt(3) == 0 ? "|" + generateSequence(depth) : "");
+    }
+
+    /** No sequence matches the empty string, whose repetition the two matchers may end at different points. */
+    private String generateSequence(int depth) {
+        String item = depth > 0 && random.nextBoolean()
+                ? chooseText("(", "(?:", "(?i:", "((?s)") + generateAlternatives(depth - 1) + ")"
+                : chooseText(ATOMS);
+        return chooseText("", "", "", "^", "\\b")
+                + item
+                + chooseText(QUANTIFIERS)
+                + chooseText(ATOMS)
+                + chooseText("", "", "+", "$");
+    }
+
+    private String chooseText(String... texts) {
+        return texts[random.nextInt(texts.length)];
+    }
+}
