@@ -5,6 +5,7 @@ import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.log.QueryLogStore;
+import io.ltq.cluster.log.metadata.MemberFilter;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.QueryLog;
@@ -68,7 +69,8 @@ final class Node implements AutoCloseable {
         CompletableFuture<Void> initialized = initializeEngine(engineLayer.engine, threads.parsers());
         CuratorFramework curator = resources.addResource(coordinators.createCurator());
         awaitConnection(curator);
-        BookKeeperLogStore logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator));
+        BookKeeperLogStore logStore =
+                resources.addResource(BookKeeperLogStore.start(config.log(), curator, MemberFilter.of(membership)));
 
         // Admission would take the warm-up for an overload.
         awaitStartup(warmedUp);
@@ -91,7 +93,8 @@ final class Node implements AutoCloseable {
         bindMetrics(metrics, logStore);
         ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics, logStore));
         awaitStartup(CompletableFuture.allOf(joined, initialized));
-        if (!options.warmUpDuration.isZero() && logStore.isReady()) {
+        logStore.startBookie();
+        if (!options.warmUpDuration.isZero()) {
             connectToBookies(logStore);
         }
         opening.openToClients();

@@ -91,6 +91,9 @@ final class QueryService implements AutoCloseable {
 
     private void maintainQueries() {
         localQueries.evictQueries();
+        if (!cluster.readiness().isReady()) {
+            localQueries.recordOutage();
+        }
         if (partitionDetector.detectPartition(ClusterTimes.TICK_INTERVAL)) {
             abandonQueries("partition");
         }

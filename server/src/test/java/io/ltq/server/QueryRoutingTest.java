@@ -290,6 +290,28 @@ class QueryRoutingTest {
     }
 
     @Test
+    void takesTheAgeOfAnEndedQueryFromItsLogAfterAnOutage() {
+        Reply original = executor.client().runQuery(selectValues("3"));
+        await().until(() -> executor.localQueries().listRunningQueries().isEmpty());
+        cluster.underestimateLogAge(original.getJson().path("id").asText(), Duration.ofMinutes(1));
+
+        executor.localQueries().recordOutage();
+        cluster.clock.advanceTime(TestCluster.RETENTION);
+
+        assertThat(executor.client().get(original.getHeader("Location")).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void resumesAnInterruptedQueryForAsLongAsItsLogExists() {
+        OpenStream stream = executor.client().startHeldQuery(null);
+        cluster.members.remove(executor.member());
+        cluster.clock.advanceTime(Duration.ofHours(2));
+
+        assertThat(peer.client().get(stream.path()).status()).isEqualTo(200);
+    }
+
+    @Test
     void retainsAQueryThroughAStepOfTheWallClock() {
         String path = executor.client().runQuery(selectValues("3")).getHeader("Location");
         await().until(executor.service()::isIdle);

@@ -1,7 +1,7 @@
 package io.ltq.cluster.log;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -11,6 +11,7 @@ import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.BookieConfig;
 import io.ltq.cluster.log.bookie.BookieSupervisor;
+import io.ltq.cluster.log.ledger.CopyInspector;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.ledger.LedgerRotation;
@@ -27,14 +28,17 @@ import io.ltq.cluster.log.maintenance.MaintenanceConfig;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.ltq.cluster.log.metadata.ClusterClock;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
+import io.ltq.cluster.log.metadata.MemberFilter;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.log.security.BookieSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +46,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The query logs of the cluster on BookKeeper, together with this node's bookie. Thread-safe.
@@ -53,6 +60,8 @@ import org.apache.curator.framework.CuratorFramework;
  * leaves a complete log, and no ledger's retention depends on another's.
  */
 public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BookKeeperLogStore.class);
+
     private final LogStoreConfig config;
     private final Closer resources;
     private final LogExecutors executors;
@@ -60,6 +69,9 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     private final LedgerCatalog catalog;
     private final ClaimStore claims;
     private final ClusterClock clusterClock;
+    private final BookieSupervisor bookie;
+    private final CopyInspector inspector;
+    private final LogMover mover;
     private final LogReader reader;
     private final LedgerRotation rotation;
     private final LedgerRetention retention;
@@ -67,15 +79,16 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     private final WriteCounters writeCounters = new WriteCounters();
     private final LongAdder claimCount = new LongAdder();
 
-    private BookKeeperLogStore(LogStoreConfig config, MetadataStore store, LogTuning tuning, Closer resources)
+    private BookKeeperLogStore(
+            LogStoreConfig config, MetadataStore store, MemberFilter members, LogTuning tuning, Closer resources)
             throws IOException {
         this.config = config;
         this.resources = resources;
         executors = new LogExecutors();
-        registry = resources.register(new BookieRegistry(store));
+        registry = resources.register(new BookieRegistry(store, members));
         catalog = new LedgerCatalog(store);
         claims = new ClaimStore(store, catalog);
-        clusterClock = new ClusterClock(store, tuning.clock()::getNanos);
+        clusterClock = new ClusterClock(store, tuning.clock()::getNanos, tuning.maxClockStep());
         LedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
         BookieSecurity security = BookieSecurity.of(config.host(), config.certificates());
 
@@ -86,13 +99,14 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 config.firstPort(),
                 config.directory(),
                 security,
+                config.retention(),
                 tuning.clock());
-        BookieSupervisor bookie = resources.register(
+        bookie = resources.register(
                 new BookieSupervisor(bookieConfig, store, registry, ledgerManager, tuning.diskSpaceProbe()));
-        bookie.superviseBookie();
         LedgerClient client = resources.register(
                 new LedgerClient(registry, ledgerManager, security, config.nodeId(), config.copyCount()));
         reader = new LogReader(client);
+        inspector = new CopyInspector(client);
 
         resources.register(executors);
         WriterContext context = new WriterContext(
@@ -104,40 +118,60 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 writeCounters);
         rotation = resources.register(new LedgerRotation(
                 client, catalog, context, () -> LedgerOwner.generateOwner(config.nodeId(), config.incarnation())));
+        mover = new LogMover(new LogMover.Services(client, rotation, reader, registry, claims), tuning);
         AssignedLedgers assigned = new AssignedLedgers(config.nodeId(), registry, catalog);
         MaintenanceConfig maintenance =
                 new MaintenanceConfig(config.copyCount(), config.retention(), tuning.absenceTimeout(), tuning.clock());
-        retention = new LedgerRetention(client, catalog, registry, clusterClock, maintenance);
+        retention = new LedgerRetention(client, catalog, registry, clusterClock, bookie::listCurrentDisks, maintenance);
         LedgerCopier copier = new LedgerCopier(client);
         repair = new LedgerRepair(copier, catalog, registry, maintenance);
-        BookieCatchUp catchUp = new BookieCatchUp(bookie.getRestartGuard(), copier, catalog, bookie::listCurrentDisks);
+        BookieCatchUp catchUp = new BookieCatchUp(
+                bookie.getRestartGuard(),
+                copier,
+                catalog,
+                () -> bookie.listCurrentDisks().keySet());
 
         executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
+        executors.repeatTask("registration", BookieSupervisor.INTERVAL, bookie::publishState);
+        executors.repeatTask("compaction", LedgerCatalog.POLL_INTERVAL, bookie::compactEntryLogs);
         executors.repeatTask("catch-up", ClusterTimes.RETRY_INTERVAL, catchUp::runComparisons);
-        executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, rotation::maintainLedgers);
-        executors.repeatTask("repair", LedgerCatalog.POLL_INTERVAL, () -> repair.repairLedgers(assigned.getLedgers()));
-        executors.repeatTask("retention", LedgerCatalog.POLL_INTERVAL, () -> {
-            clusterClock.synchronizeClock();
+        executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, () -> rotation.maintainLedgers(isMember()));
+        repeatAsMember("move", mover::moveLogs);
+        repeatAsMember("repair", () -> repair.repairLedgers(assigned.getLedgers()));
+        repeatAsMember("retention", () -> {
             assigned.refreshLedgers();
+            // After the refresh, so that a suspension of this machine cannot date a ledger before its state was read.
+            clusterClock.synchronizeClock();
             retention.expireLedgers(assigned.getLedgers());
             claims.deleteExpiredClaims(assigned::isAssigned);
         });
     }
 
+    private void repeatAsMember(String name, Runnable task) {
+        executors.repeatTask(name, LedgerCatalog.POLL_INTERVAL, () -> {
+            if (isMember()) {
+                task.run();
+            }
+        });
+    }
+
     /**
-     * Starts the bookie and the client without waiting for other nodes; see {@link #isReady}.
+     * Checks the directory and the port, and starts the client without waiting for other nodes; see {@link #isReady}.
+     * The store changes no log and no record of a disk until {@code members} includes this process.
      *
      * @param zooKeeper a started client, which the store does not close
      */
-    public static BookKeeperLogStore start(LogStoreConfig config, CuratorFramework zooKeeper) throws IOException {
-        return start(config, zooKeeper, LogTuning.DEFAULT);
+    public static BookKeeperLogStore start(LogStoreConfig config, CuratorFramework zooKeeper, MemberFilter members)
+            throws IOException {
+        return start(config, zooKeeper, members, LogTuning.DEFAULT);
     }
 
-    static BookKeeperLogStore start(LogStoreConfig config, CuratorFramework zooKeeper, LogTuning tuning)
+    static BookKeeperLogStore start(
+            LogStoreConfig config, CuratorFramework zooKeeper, MemberFilter members, LogTuning tuning)
             throws IOException {
         Closer resources = Closer.create();
         try {
-            return new BookKeeperLogStore(config, new MetadataStore(zooKeeper), tuning, resources);
+            return new BookKeeperLogStore(config, new MetadataStore(zooKeeper), members, tuning, resources);
         } catch (UncheckedIOException e) {
             resources.close();
             throw new IOException(e.getMessage(), e);
@@ -147,6 +181,20 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         }
     }
 
+    /** Starts the bookie of a process that has just become a member. A failed start is repeated in the background. */
+    public void startBookie() {
+        try {
+            bookie.superviseBookie();
+            bookie.publishState();
+        } catch (UncheckedIOException | LtqException e) {
+            LOG.warn("{}; the start of the bookie is retried", e.getMessage());
+        }
+    }
+
+    private boolean isMember() {
+        return registry.isMember(config.nodeId(), config.incarnation());
+    }
+
     /** Returns whether a ledger is open for new queries. */
     public boolean isReady() {
         return rotation.isReady();
@@ -154,9 +202,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
 
     @Override
     public CompletableFuture<WritableLog> createLog() {
-        return rotation.openLog()
-                .thenApply(log -> new WritableLog(
-                        QueryId.generateId(log.getLocation(), log.getIdKey()).text(), log, List.of()));
+        return rotation.openLog().thenApply(log -> {
+            QueryId id = QueryId.generateId(log.getLocation(), log.getIdKey());
+            LogWriter writer = new LogWriter(config.nodeId(), config.incarnation(), 0);
+            return new WritableLog(id.text(), mover.trackLog(id, log, writer), List.of());
+        });
     }
 
     @Override
@@ -199,16 +249,22 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         }
         boolean isOwnLog = writer.isProcess(config.nodeId(), config.incarnation());
         LogContent content = reader.recoverRecords(claim.location(), isOwnLog, sizeListener);
-        return new RecoveredLog(content.records(), clusterClock.measureAge(content.timestampMillis()));
+        Duration outages = LedgerAttributes.measureOutages(claims.readLedger(claim.location()), clusterClock);
+        return new RecoveredLog(
+                content.records(),
+                Comparators.max(
+                        Duration.ZERO,
+                        clusterClock.measureAge(content.timestampMillis()).minus(outages)));
     }
 
     private WritableLog takeOverLog(QueryId id, LogWriter writer) {
         List<byte[]> records = recoverLog(id, writer, byteCount -> {}).records();
         SlotLog log = LogFailures.awaitResult("open a log", rotation.openLog());
+        LogWriter successor = new LogWriter(config.nodeId(), config.incarnation(), writer.generation() + 1);
         try {
             LogFailures.awaitResults(
                     "copy the records", records.stream().map(log::appendRecord).toList());
-            LogWriter successor = new LogWriter(config.nodeId(), config.incarnation(), writer.generation() + 1);
+            claims.transferRetention(claims.findClaim(id).location(), log.getLocation());
             if (!claims.storeClaim(id, new ClaimStore.Claim(log.getLocation(), successor))) {
                 throw createClaimConflict();
             }
@@ -217,7 +273,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
             throw e;
         }
         claimCount.increment();
-        return new WritableLog(id.text(), log, records);
+        return new WritableLog(id.text(), mover.trackLog(id, log, successor), records);
     }
 
     private static LtqException createClaimConflict() {
@@ -236,16 +292,26 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     }
 
     /**
-     * Reads the metadata of every ledger in the cluster, so it suits an operator's request and not a health probe.
+     * Reads the metadata of every ledger, and lists the entries of the unverified ones, so it suits an operator's request and not a health probe.
      *
      * @param isLive selects the processes that have just answered a request; only their copies count
      */
     public CompletableFuture<ReplicationReport> reportReplication(Predicate<Registration> isLive) {
-        return executors.submitRead(() -> ReplicationReport.of(
-                Lists.transform(catalog.readLedgers(ledgerId -> true), Versioned::getValue),
-                registry.getRegistrations(),
-                isLive,
-                config.copyCount()));
+        return executors.submitRead(() -> {
+            Set<BookieId> liveBookies = registry.selectBookies(isLive.and(Registration::isHealthy));
+            List<CompletableFuture<List<CopyInspector.Fragment>>> inspections =
+                    catalog.readLedgers(ledgerId -> true).stream()
+                            .map(Versioned::getValue)
+                            .map(ledger -> ledger.isClosed() && ledger.getLastEntryId() < 0
+                                    ? CompletableFuture.completedFuture(List.<CopyInspector.Fragment>of())
+                                    : inspector.inspectLedger(ledger, liveBookies))
+                            .toList();
+            return ReplicationReport.of(
+                    LogFailures.awaitResults("inspect the copies", inspections),
+                    registry.listMembers(),
+                    liveBookies,
+                    config.copyCount());
+        });
     }
 
     /** Fails the appends that are still pending, closes this node's ledgers and stops its bookie. */

@@ -1,22 +1,26 @@
 package io.ltq.cluster.log;
 
+import com.google.common.collect.Comparators;
 import io.ltq.api.Json;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.ledger.LogLocation;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.MetadataStore;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.zookeeper.CreateMode;
 
 /**
- * Maps a query id to the location and the writer of its current log. Only a query that was taken over has a claim node
+ * Maps a query id to the location and the writer of its current log. Only a query whose log was taken over or moved has a claim node
  * in ZooKeeper; for every other query the id itself is the location. Thread-safe; methods block.
  */
 final class ClaimStore {
@@ -42,10 +46,7 @@ final class ClaimStore {
     Claim findClaim(QueryId id) {
         Optional<Claim> stored = readClaim(id);
         LogLocation location = stored.map(Claim::location).orElse(id.location());
-        LedgerOwner owner = LedgerOwner.of(catalog.findLedgerAfterSync(location.ledgerId())
-                .or(() -> catalog.findLedger(location.ledgerId()))
-                .orElseThrow(LogFailures::createNotFound)
-                .getValue());
+        LedgerOwner owner = LedgerOwner.of(readLedger(location));
         if (stored.isEmpty() && !id.isSignedWith(owner.idKey())) {
             throw LogFailures.createNotFound();
         }
@@ -60,6 +61,29 @@ final class ClaimStore {
                 .filter(id -> QueryId.isWellFormed(id)
                         && ledgerIds.contains(QueryId.parseId(id).location().ledgerId()))
                 .collect(Collectors.toSet());
+    }
+
+    /** Makes the ledger at {@code target} keep a copied log at least as long as the one at {@code source} would have. */
+    void transferRetention(LogLocation source, LogLocation target) {
+        Duration retention = readRetention(source);
+        if (retention.compareTo(readRetention(target)) > 0) {
+            catalog.changeLedger(
+                    target.ledgerId(),
+                    ledger -> LedgerAttributes.withRetention(
+                            ledger, Comparators.max(retention, LedgerAttributes.getRetention(ledger, retention))));
+        }
+    }
+
+    private Duration readRetention(LogLocation location) {
+        return LedgerAttributes.getRetention(readLedger(location), Duration.ZERO);
+    }
+
+    /** Returns a state of the metadata that is at least as recent as the preceding read of a claim. */
+    LedgerMetadata readLedger(LogLocation location) {
+        return catalog.findLedgerAfterSync(location.ledgerId())
+                .or(() -> catalog.findLedger(location.ledgerId()))
+                .orElseThrow(LogFailures::createNotFound)
+                .getValue();
     }
 
     /** Stores {@code claim} by compare-and-set; returns false if another claim has taken its generation. */

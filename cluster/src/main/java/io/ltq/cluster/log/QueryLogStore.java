@@ -20,7 +20,8 @@ public interface QueryLogStore {
     /**
      * A log to which nothing can be appended.
      *
-     * @param age a lower bound of the time since the last record was written, which no wall clock affects
+     * @param age a lower bound of the time since the last record was written, without the outages in which
+     *     the log could not be read. No wall clock affects it.
      */
     record RecoveredLog(List<byte[]> records, Duration age) {}
 

@@ -1,7 +1,7 @@
 package io.ltq.cluster.log;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.ltq.cluster.log.ledger.CopyInspector;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.metadata.Registration;
 import java.util.Collection;
@@ -10,13 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
  * The state of the copies of all ledgers in the cluster at one moment.
  *
- * @param underReplicatedLedgerCount the ledgers that have fewer live bookies than the configured copy count
+ * @param underReplicatedLedgerCount the ledgers that have fewer complete copies on live bookies than the configured copy count
  * @param writableNodeIds the nodes whose bookies accept new ledgers
  * @param requiredNodeIds the nodes without which an existing or a new ledger would lack an acknowledgement quorum
  */
@@ -26,34 +25,37 @@ public record ReplicationReport(
         return !requiredNodeIds.contains(nodeId);
     }
 
-    /** Counts only the copies of live processes: a registration outlasts a crash until its session expires. */
+    /**
+     * Counts only the complete copies on {@code liveBookies}: a registration outlasts a crash until its session expires.
+     *
+     * @param fragmentsByLedger has an element for each ledger, which is empty if the ledger needs no copies
+     */
     static ReplicationReport of(
-            List<LedgerMetadata> ledgers,
+            List<List<CopyInspector.Fragment>> fragmentsByLedger,
             Collection<Registration> registrations,
-            Predicate<Registration> isLive,
+            Set<BookieId> liveBookies,
             int copyCount) {
         int ackQuorumSize = LedgerClient.getAckQuorumSize(copyCount);
-        Set<String> liveNodeIds = selectNodeIds(registrations, isLive);
+        Set<String> liveNodeIds = selectNodeIds(registrations, node -> liveBookies.contains(node.bookieId()));
         Set<String> writableNodeIds = selectNodeIds(registrations, Registration::isWritable);
         Set<String> requiredNodeIds = new HashSet<>(selectRequiredNodeIds(writableNodeIds, liveNodeIds, ackQuorumSize));
-        Set<Long> underReplicatedIds = new HashSet<>();
-        for (LedgerMetadata ledger : ledgers) {
-            if (ledger.isClosed() && ledger.getLastEntryId() < 0) {
-                continue;
+        int underReplicatedCount = 0;
+        for (List<CopyInspector.Fragment> fragments : fragmentsByLedger) {
+            for (CopyInspector.Fragment fragment : fragments) {
+                requiredNodeIds.addAll(selectRequiredNodeIds(
+                        selectNodeIds(registrations, node -> fragment.ensemble().contains(node.bookieId())),
+                        selectNodeIds(
+                                registrations, node -> fragment.completeCopies().contains(node.bookieId())),
+                        ackQuorumSize));
             }
-            for (List<BookieId> ensemble : ledger.getAllEnsembles().values()) {
-                List<String> diskIds = Lists.transform(ensemble, BookieId::getId);
-                Set<String> holders =
-                        selectNodeIds(registrations, node -> node.isRunning() && diskIds.contains(node.diskId()));
-                if (Sets.intersection(holders, liveNodeIds).size() < copyCount) {
-                    underReplicatedIds.add(ledger.getLedgerId());
-                }
-                requiredNodeIds.addAll(selectRequiredNodeIds(holders, liveNodeIds, ackQuorumSize));
+            if (fragments.stream()
+                    .anyMatch(fragment -> fragment.completeCopies().size() < copyCount)) {
+                underReplicatedCount++;
             }
         }
         return new ReplicationReport(
-                ledgers.size(),
-                underReplicatedIds.size(),
+                fragmentsByLedger.size(),
+                underReplicatedCount,
                 Set.copyOf(Sets.intersection(writableNodeIds, liveNodeIds)),
                 Set.copyOf(requiredNodeIds));
     }

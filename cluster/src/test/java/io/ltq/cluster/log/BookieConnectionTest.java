@@ -47,7 +47,7 @@ class BookieConnectionTest extends LogClusterTestBase {
         assertThat(new LedgerCatalog(cluster.getMetadata()).updateLedger(openLedger, new LongVersion(1)))
                 .isPresent();
         cluster.startNodes("empty");
-        try (BookieRegistry registry = new BookieRegistry(cluster.getMetadata())) {
+        try (BookieRegistry registry = new BookieRegistry(cluster.getMetadata(), cluster.getMembers())) {
             String diskId = openLedger.getEnsembleAt(0).get(0).getId();
             registry.registerNode(new Registration(
                     "earlier", 0, diskId, earlierHost, cluster.getFirstPort("empty"), Registration.State.LOW_SPACE));

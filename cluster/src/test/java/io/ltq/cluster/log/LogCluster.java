@@ -1,5 +1,6 @@
 package io.ltq.cluster.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
@@ -15,9 +16,13 @@ import io.ltq.cluster.log.bookie.DiskSpace;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
+import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.engine.spi.TimeSource;
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,6 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
@@ -46,6 +52,8 @@ final class LogCluster implements AutoCloseable {
     static final Duration RETENTION = LogStoreConfig.DEFAULT_RETENTION;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+    static final Duration UNREACHED_DURATION = Duration.ofDays(10_000);
+
     private final Path directory;
 
     private final CuratorFramework zooKeeper;
@@ -54,11 +62,11 @@ final class LogCluster implements AutoCloseable {
     private final Map<Path, DiskSpace> diskSpaces = new ConcurrentHashMap<>();
     private final Map<String, String> processEnvironment = new HashMap<>();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
-    private final LogTuning tuning = new LogTuning(
-            LogTuning.DEFAULT.commitInterval(),
-            LogTuning.DEFAULT.absenceTimeout(),
-            new OffsetClock(),
-            path -> diskSpaces.getOrDefault(path, DiskSpace.SUFFICIENT));
+    private final TestMembers members = new TestMembers();
+    private Duration retention = RETENTION;
+    /** A log stays in its ledger however far the clock is advanced, unless a test enables moves. */
+    private Duration moveDelay = UNREACHED_DURATION;
+
     private Coordinator coordinator;
     private int copyCount = LogStoreConfig.DEFAULT_COPY_COUNT;
     private ClusterCertificates certificates;
@@ -103,6 +111,26 @@ final class LogCluster implements AutoCloseable {
         this.certificates = certificates;
     }
 
+    /** Applies to the nodes started from now on. */
+    void setRetention(Duration retention) {
+        this.retention = retention;
+    }
+
+    /** Applies to the nodes started from now on. */
+    void enableMoves() {
+        moveDelay = LogTuning.DEFAULT.moveDelay();
+    }
+
+    TestMembers getMembers() {
+        return members;
+    }
+
+    /** Returns the metadata of the ledger that has the query's current log. */
+    LedgerMetadata getCurrentLedger(String queryId) {
+        ClaimStore claims = new ClaimStore(getMetadata(), new LedgerCatalog(getMetadata()));
+        return claims.readLedger(claims.findClaim(QueryId.parseId(queryId)).location());
+    }
+
     /** Returns the mutable environment variables of the node processes started from now on. */
     Map<String, String> getProcessEnvironment() {
         return processEnvironment;
@@ -133,6 +161,29 @@ final class LogCluster implements AutoCloseable {
 
     private MetadataStore.Node readClusterClock() {
         return getMetadata().readNode("/clock").orElseThrow();
+    }
+
+    /** Waits until every member has maintained its ledgers at least twice. */
+    void awaitMaintenance() {
+        Awaitility.await()
+                .pollDelay(LedgerCatalog.POLL_INTERVAL.multipliedBy(3))
+                .atMost(TIMEOUT)
+                .dontCatchUncaughtExceptions()
+                .until(() -> true);
+    }
+
+    ReplicationReport reportReplication(String nodeId) {
+        return getNode(nodeId).reportReplication(process -> true).join();
+    }
+
+    /** Returns the bookie of a registered node. */
+    BookieId getBookie(String nodeId) {
+        return readRegistration(nodeId).bookieId();
+    }
+
+    Registration readRegistration(String nodeId) {
+        return Json.decodeValue(
+                getMetadata().readNode("/bookies/" + nodeId).orElseThrow().data(), Registration.class);
     }
 
     /** Advances the clock by {@code step} before each evaluation of {@code condition}. */
@@ -172,9 +223,17 @@ final class LogCluster implements AutoCloseable {
                 getFirstPort(nodeId),
                 getDirectory(nodeId),
                 copyCount,
-                RETENTION,
+                retention,
                 certificates);
-        stores.put(nodeId, BookKeeperLogStore.start(config, zooKeeper, tuning));
+        LogTuning tuning = new LogTuning(
+                LogTuning.DEFAULT.commitInterval(),
+                LogTuning.DEFAULT.absenceTimeout(),
+                moveDelay,
+                UNREACHED_DURATION,
+                new OffsetClock(),
+                path -> diskSpaces.getOrDefault(path, DiskSpace.SUFFICIENT));
+        stores.put(nodeId, BookKeeperLogStore.start(config, zooKeeper, members, tuning));
+        getNode(nodeId).startBookie();
         return getNode(nodeId);
     }
 
@@ -225,6 +284,21 @@ final class LogCluster implements AutoCloseable {
         Path storage = getDirectory(nodeId).resolve("bookie");
         FileUtils.deleteDirectory(storage.toFile());
         Files.move(copy, storage);
+    }
+
+    boolean containsText(String nodeId, String subdirectory, String text) throws IOException {
+        try {
+            for (File file : FileUtils.listFiles(
+                    getDirectory(nodeId).resolve(subdirectory).toFile(), null, true)) {
+                if (Files.readString(file.toPath(), ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException | UncheckedIOException e) {
+            // The bookie has deleted a file during the scan.
+            return containsText(nodeId, subdirectory, text);
+        }
     }
 
     /** Returns an open log on {@code nodeId} in which {@code records} are durable. */

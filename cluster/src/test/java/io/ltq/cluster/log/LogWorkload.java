@@ -43,10 +43,12 @@ final class LogWorkload {
                 Duration.ofMillis(Long.getLong(
                         "commitIntervalMillis", defaults.commitInterval().toMillis())),
                 defaults.absenceTimeout(),
+                defaults.moveDelay(),
+                defaults.maxClockStep(),
                 defaults.clock(),
                 defaults.diskSpaceProbe());
-        BookKeeperLogStore store =
-                BookKeeperLogStore.start(config, new CoordinatorClients(arguments[0], null).createCurator(), tuning);
+        BookKeeperLogStore store = BookKeeperLogStore.start(
+                config, new CoordinatorClients(arguments[0], null).createCurator(), new TestMembers(), tuning);
         ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
         scheduler.scheduleAtFixedRate(
                 () -> store.createLog().thenAcceptAsync(log -> appendFrom(0, log, scheduler), scheduler),

@@ -10,17 +10,13 @@ import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.metadata.ClusterClock;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
-import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
@@ -148,7 +144,7 @@ class RetentionTest extends LogClusterTestBase {
     void ageGrowsBetweenReadingsOfClusterClockAndNeverExceedsRealTime() throws IOException {
         cluster.stopNodes("a");
         AtomicLong nowNanos = new AtomicLong();
-        ClusterClock clock = new ClusterClock(cluster.getMetadata(), nowNanos::get);
+        ClusterClock clock = new ClusterClock(cluster.getMetadata(), nowNanos::get, LogTuning.DEFAULT.maxClockStep());
         long earlierTimestamp = clock.createTimestamp();
         nowNanos.set(Duration.ofSeconds(1).toNanos());
         clock.synchronizeClock();
@@ -206,17 +202,6 @@ class RetentionTest extends LogClusterTestBase {
     }
 
     private boolean containsPrivateRow(String subdirectory) throws IOException {
-        try {
-            for (File file : FileUtils.listFiles(
-                    cluster.getDirectory("a").resolve(subdirectory).toFile(), null, true)) {
-                if (Files.readString(file.toPath(), ISO_8859_1).contains(PRIVATE_ROW)) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (NoSuchFileException | UncheckedIOException e) {
-            // The bookie has deleted a file during the scan.
-            return containsPrivateRow(subdirectory);
-        }
+        return cluster.containsText("a", subdirectory, PRIVATE_ROW);
     }
 }

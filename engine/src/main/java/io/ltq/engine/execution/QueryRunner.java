@@ -95,6 +95,7 @@ final class QueryRunner implements QueryState.Control {
 
     private CompletableFuture<QueryHandle> startSlices() {
         state.publishStart(this);
+        log.addFailureListener(this::requestAbandonment);
         scheduler.wakeUp();
         return acceptance;
     }

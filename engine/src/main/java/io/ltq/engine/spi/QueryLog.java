@@ -23,6 +23,12 @@ public interface QueryLog extends AutoCloseable {
      */
     CompletableFuture<Void> appendRecord(byte[] record);
 
+    /**
+     * Runs {@code listener}, on any thread, once this executor has lost the query, also if no append is pending. The
+     * default suits a log that only an append can fail.
+     */
+    default void addFailureListener(Runnable listener) {}
+
     /** Declares that this executor appends nothing more, which starts the retention period. */
     @Override
     void close();

@@ -85,6 +85,19 @@ class RecoveryTest {
     }
 
     @Test
+    void abandonsQueryWhoseLogFailsWhileNoAppendIsPending() {
+        SimulatedLog log = simulation.createLog();
+        QueryHandle query = simulation.startQuery(Simulation.createRequest(NAMES_QUERY), log);
+        simulation.getScheduler().advanceMillis(1_000);
+
+        log.reportFailure();
+        simulation.getScheduler().advanceMillis(1);
+
+        assertThat(query.isAbandoned()).isTrue();
+        assertThat(log.isClosed()).isTrue();
+    }
+
+    @Test
     void refusesResumeByAnotherUser() {
         SimulatedLog log = interruptQuery(Simulation.createRequest(NAMES_QUERY));
         assertThatThrownBy(() ->

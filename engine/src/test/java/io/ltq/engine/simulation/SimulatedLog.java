@@ -17,6 +17,7 @@ public final class SimulatedLog implements QueryLog {
     private boolean isCrashRecordDurable;
     private int appendCount;
     private boolean isClosed;
+    private Runnable failureListener = () -> {};
 
     public SimulatedLog(SimulatedScheduler scheduler, List<byte[]> earlierRecords) {
         this.scheduler = scheduler;
@@ -27,6 +28,16 @@ public final class SimulatedLog implements QueryLog {
     public void setCrash(int appendIndex, boolean isRecordDurable) {
         crashIndex = appendIndex;
         isCrashRecordDurable = isRecordDurable;
+    }
+
+    /** Tells the executor that it has lost the query, as a fence does while no append is pending. */
+    public void reportFailure() {
+        failureListener.run();
+    }
+
+    @Override
+    public void addFailureListener(Runnable listener) {
+        failureListener = listener;
     }
 
     public void setLatencyMillis(int latencyMillis) {

@@ -113,17 +113,22 @@ public final class LocalQueries {
      */
     synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration logAge) {
         QueryHandle query = location.query();
+        // The log does not say when an interrupted query lost its node, so that query expires with its log.
+        if (query.isAbandoned()) {
+            return true;
+        }
         Long endNanos = endNanosById.getIfPresent(query.getAccepted().id());
         Duration age = endNanos == null ? logAge : Duration.ofNanos(time.getNanos() - endNanos);
-        // The log does not say when an interrupted query lost its node, only that it was before its deadline.
-        long lifetimeNanos = retention
-                .minus(age)
-                .plusMillis(query.isAbandoned() ? query.getRequest().timeoutMs() : 0)
-                .toNanos();
-        if (lifetimeNanos > 0 && !query.isAbandoned()) {
+        long lifetimeNanos = retention.minus(age).toNanos();
+        if (lifetimeNanos > 0) {
             addEndedQuery(location, lifetimeNanos);
         }
         return lifetimeNanos > 0;
+    }
+
+    /** Leaves the age of the ended queries to their logs, which do not count the time in which they cannot be read. */
+    public void recordOutage() {
+        endNanosById.invalidateAll();
     }
 
     private synchronized void removeStoppedQuery(QueryLocation.Local location) {

@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node's bookie running on a current disk, and its registration true to its state. A bookie that stops on an
  * I/O error is started again once there is space; meanwhile the node writes its queries to other bookies.
+ * Only a member starts or registers its bookie, since either would displace a running node with the same id.
  * Thread-safe; methods block.
  */
 public final class BookieSupervisor implements Closeable {
@@ -42,9 +43,14 @@ public final class BookieSupervisor implements Closeable {
     private final FileChannel lockFile;
     private final RestartGuard restartGuard;
     private final RateLimiter startLimiter = RateLimiter.create(MAX_STARTS_PER_SECOND);
-    private @Nullable RunningBookie running;
-    private DiskSpace space = DiskSpace.SUFFICIENT;
-    private boolean isTerminated;
+    /** Guards the registration, which must not wait for a call that a hung disk blocks. */
+    private final Object registrationLock = new Object();
+
+    private volatile @Nullable RunningBookie running;
+    private volatile DiskSpace space = DiskSpace.SUFFICIENT;
+    private volatile boolean hasAttemptedStart;
+    private volatile boolean isTerminated;
+    private boolean hasFailedStart;
 
     private record RunningBookie(EmbeddedBookie bookie, DiskIdentity identity) {}
 
@@ -62,14 +68,20 @@ public final class BookieSupervisor implements Closeable {
         this.diskSpaceProbe = diskSpaceProbe;
         restartGuard = new RestartGuard(new LedgerCatalog(store));
         lockFile = lockDirectory(config.directory());
+        try {
+            EmbeddedBookie.checkPort(config.host(), DiskIdentity.predictPort(config, store));
+        } catch (IOException | RuntimeException e) {
+            lockFile.close();
+            throw e;
+        }
     }
 
     public RestartGuard getRestartGuard() {
         return restartGuard;
     }
 
-    /** Returns the bookies of all nodes, running or not, without those whose disks have been replaced. */
-    public Set<BookieId> listCurrentDisks() {
+    /** Returns the node id of each bookie, running or not, without those whose disks have been replaced. */
+    public Map<BookieId, String> listCurrentDisks() {
         return DiskIdentity.listCurrentDisks(store);
     }
 
@@ -84,7 +96,7 @@ public final class BookieSupervisor implements Closeable {
         return channel;
     }
 
-    /** Starts or stops the bookie as its disk requires, and publishes the resulting state. */
+    /** Starts or stops the bookie as its disk requires. */
     public synchronized void superviseBookie() {
         if (isTerminated) {
             return;
@@ -95,10 +107,8 @@ public final class BookieSupervisor implements Closeable {
                 LOG.warn("The bookie has stopped after an I/O error in {}", config.directory());
                 stopBookie();
             }
-            if (running == null && space != DiskSpace.EXHAUSTED && startLimiter.tryAcquire()) {
-                DiskIdentity identity = new DiskIdentity(config, store);
-                running = new RunningBookie(
-                        EmbeddedBookie.start(config, identity, ledgerManager, restartGuard), identity);
+            if (running == null && isMember() && startLimiter.tryAcquire()) {
+                startBookie();
             }
             if (running != null && !running.identity().advanceSequence()) {
                 LOG.error("Another process has started with the node id {}; this bookie stops", config.nodeId());
@@ -111,10 +121,48 @@ public final class BookieSupervisor implements Closeable {
             }
         } catch (IOException e) {
             stopBookie();
-            registry.registerNode(describeNode());
             throw new UncheckedIOException("The bookie cannot run: " + e.getMessage(), e);
         }
-        registry.registerNode(describeNode());
+    }
+
+    private void startBookie() throws IOException {
+        try {
+            // Only a running bookie deletes the files of expired ledgers, and those files may keep it from starting.
+            if ((hasFailedStart || space == DiskSpace.EXHAUSTED) && DiskIdentity.deleteUnusedStorage(config, store)) {
+                updateDiskSpace();
+            }
+            if (space != DiskSpace.EXHAUSTED) {
+                DiskIdentity identity = new DiskIdentity(config, store);
+                running = new RunningBookie(
+                        EmbeddedBookie.start(config, identity, ledgerManager, restartGuard), identity);
+                hasFailedStart = false;
+            }
+        } catch (IOException e) {
+            hasFailedStart = true;
+            throw e;
+        } finally {
+            hasAttemptedStart = true;
+        }
+    }
+
+    /** Probes the disk and registers the bookie's state. Expected once per {@link #INTERVAL}. */
+    public void publishState() {
+        synchronized (registrationLock) {
+            if (hasAttemptedStart && !isTerminated && isMember()) {
+                registry.registerNode(describeNode(running));
+            }
+        }
+    }
+
+    public void compactEntryLogs() {
+        RunningBookie current = running;
+        if (current != null) {
+            current.bookie().compactEntryLogs();
+        }
+    }
+
+    private boolean isMember() {
+        return registry.isMember(config.nodeId(), config.incarnation());
     }
 
     private void updateDiskSpace() {
@@ -129,22 +177,26 @@ public final class BookieSupervisor implements Closeable {
         }
     }
 
-    private Registration describeNode() {
-        if (running == null) {
+    private Registration describeNode(@Nullable RunningBookie current) {
+        if (current == null) {
             return new Registration(
                     config.nodeId(), config.incarnation(), "none", config.host(), 0, Registration.State.STOPPED);
         }
-        DiskIdentity identity = running.identity();
+        DiskIdentity identity = current.identity();
         Registration.State state =
                 space == DiskSpace.SUFFICIENT ? Registration.State.WRITABLE : Registration.State.LOW_SPACE;
+        if (!current.bookie().probeDisk()) {
+            state = Registration.State.STALLED;
+        }
         return new Registration(
                 config.nodeId(), config.incarnation(), identity.getDiskId(), config.host(), identity.getPort(), state);
     }
 
     private void stopBookie() {
-        if (running != null) {
-            running.bookie().close();
-            running = null;
+        RunningBookie stopped = running;
+        running = null;
+        if (stopped != null) {
+            stopped.bookie().close();
         }
     }
 
@@ -155,7 +207,9 @@ public final class BookieSupervisor implements Closeable {
         try (lockFile) {
             stopBookie();
             if (store.isConnected()) {
-                registry.unregisterNode(config.nodeId());
+                synchronized (registrationLock) {
+                    registry.unregisterNode(config.nodeId());
+                }
                 if (stopped != null) {
                     stopped.identity().advanceSequence();
                 }

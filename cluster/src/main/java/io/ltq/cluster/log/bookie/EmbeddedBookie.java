@@ -1,15 +1,20 @@
 package io.ltq.cluster.log.bookie;
 
-import io.ltq.engine.spi.TimeSource;
+import com.google.common.annotations.VisibleForTesting;
+import io.ltq.cluster.ClusterTimes;
+import io.ltq.cluster.log.metadata.ConditionTimer;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.EntryLogCompaction;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
@@ -27,11 +32,18 @@ final class EmbeddedBookie implements AutoCloseable {
     private static final String LEDGER_DIRECTORY = "ledgers";
 
     private final BookieServer server;
+    private final ReplayCheckingStorage storage;
     private final IdleCheckpointer checkpointer;
+    private final SyncProbe syncProbe = new SyncProbe(this::syncJournal);
+    private final ConditionTimer<Long> entryLogTimer;
 
-    private EmbeddedBookie(BookieServer server, TimeSource clock) {
+    private EmbeddedBookie(BookieServer server, BookieConfig config) {
         this.server = server;
-        checkpointer = new IdleCheckpointer((BookieImpl) server.getBookie(), clock);
+        storage = (ReplayCheckingStorage) server.getBookie().getLedgerStorage();
+        checkpointer = new IdleCheckpointer((BookieImpl) server.getBookie(), config.clock());
+        // The ledgers of short queries are deleted within three segment durations plus the retention.
+        entryLogTimer = new ConditionTimer<>(
+                config.clock(), config.retention().plus(ClusterTimes.LOG_SEGMENT_DURATION.multipliedBy(3)));
     }
 
     /** Returns the directories that must exist before {@link #start}. */
@@ -52,7 +64,7 @@ final class EmbeddedBookie implements AutoCloseable {
         configureJournal(configuration, config.getStorageDirectory().resolve(JOURNAL_DIRECTORY));
         configureStorage(configuration, config.getStorageDirectory().resolve(LEDGER_DIRECTORY));
         try {
-            return new EmbeddedBookie(startServer(configuration, ledgerManager, guard), config.clock());
+            return new EmbeddedBookie(startServer(configuration, ledgerManager, guard), config);
         } catch (Exception e) {
             if (e instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
@@ -67,8 +79,7 @@ final class EmbeddedBookie implements AutoCloseable {
     private static BookieServer startServer(
             ServerConfiguration configuration, LedgerManager ledgerManager, RestartGuard guard) throws Exception {
         // A BookieServer that cannot bind its port leaves its threads running.
-        new ServerSocket(configuration.getBookiePort(), 1, InetAddress.getByName(configuration.getAdvertisedAddress()))
-                .close();
+        checkPort(configuration.getAdvertisedAddress(), configuration.getBookiePort());
         FailStopBookie bookie = FailStopBookie.createBookie(configuration, ledgerManager, guard);
         BookieServer server = new BookieServer(
                 configuration,
@@ -76,14 +87,34 @@ final class EmbeddedBookie implements AutoCloseable {
                 NullStatsLogger.INSTANCE,
                 ByteBufAllocator.DEFAULT,
                 new UncleanShutdownDetectionImpl(bookie.getLedgerDirsManager()));
-
-        server.start();
-        if (!server.isRunning()) {
-            server.shutdown();
-            throw new IOException(
-                    "the journal could not be replayed; empty the directory to rejoin without its copies");
-        }
+        startOrRelease(server);
         return server;
+    }
+
+    /** Starts {@code server}, or releases its port, threads and files so that a later start can succeed. */
+    @VisibleForTesting
+    static void startOrRelease(BookieServer server) throws IOException, InterruptedException {
+        Bookie bookie = server.getBookie();
+        try {
+            server.start();
+            if (!server.isRunning() || ((ReplayCheckingStorage) bookie.getLedgerStorage()).hasFailed()) {
+                throw new IOException("the journal could not be replayed");
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            // A BookieServer that has not started releases only its port.
+            server.shutdown();
+            server.getBookieRequestProcessor().close();
+            bookie.shutdown();
+            throw e;
+        }
+    }
+
+    static void checkPort(String host, int port) throws IOException {
+        try {
+            new ServerSocket(port, 1, InetAddress.getByName(host)).close();
+        } catch (IOException e) {
+            throw new IOException("The bookie cannot listen on " + host + ":" + port + ": " + e.getMessage(), e);
+        }
     }
 
     private static void configureNetwork(
@@ -144,7 +175,23 @@ final class EmbeddedBookie implements AutoCloseable {
     }
 
     boolean isRunning() {
-        return server.isRunning();
+        return server.isRunning() && !storage.hasFailed();
+    }
+
+    /** Returns whether the disk completes its syncs; see {@link SyncProbe}. */
+    boolean probeDisk() {
+        return syncProbe.probeDisk();
+    }
+
+    private CompletableFuture<Void> syncJournal() {
+        CompletableFuture<Void> sync = new CompletableFuture<>();
+        server.getBookie().forceLedger(0, (code, ledgerId, entryId, bookie, context) -> sync.complete(null), this);
+        return sync;
+    }
+
+    /** Removes the entries of deleted ledgers from the entry logs that a long query keeps beyond the retention. */
+    void compactEntryLogs() {
+        EntryLogCompaction.compactEntryLogs(storage, entryLogTimer::selectTimedOutKeys);
     }
 
     @Override

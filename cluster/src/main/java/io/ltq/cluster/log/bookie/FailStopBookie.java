@@ -72,6 +72,13 @@ final class FailStopBookie extends BookieImpl {
         return new FailStopBookie(configuration, storage, diskChecker, directories, guard);
     }
 
+    /** Marks the bookie as running first, because BookKeeper releases nothing after a failed replay otherwise. */
+    @Override
+    public synchronized void start() {
+        getStateManager().initState();
+        super.start();
+    }
+
     @Override
     public boolean isReadOnly() {
         return false;

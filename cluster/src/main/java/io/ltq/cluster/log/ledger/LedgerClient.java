@@ -2,7 +2,6 @@ package io.ltq.cluster.log.ledger;
 
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.CuratorMetadataDriver;
-import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.log.metadata.RegistryClient;
@@ -27,6 +26,7 @@ import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClient;
+import org.apache.bookkeeper.util.AvailabilityOfEntriesOfLedger;
 
 /** BookKeeper's client, with the quorum sizes, timeouts and memory limits of the query log. Thread-safe. */
 public final class LedgerClient implements Closeable {
@@ -92,8 +92,8 @@ public final class LedgerClient implements Closeable {
     }
 
     /** Creates a ledger on {@code copyCount} bookies, or on fewer, down to the ack quorum, while some are missing. */
-    CompletableFuture<WriteAdvHandle> createLedger(long ledgerId, LedgerOwner owner) {
-        int ensembleSize = chooseEnsembleSize(registryClient.getCandidates());
+    CompletableFuture<WriteAdvHandle> createLedger(long ledgerId, Map<String, byte[]> attributes) {
+        int ensembleSize = getNewEnsembleSize();
         return bookKeeper
                 .newCreateLedgerOp()
                 .withEnsembleSize(ensembleSize)
@@ -101,7 +101,7 @@ public final class LedgerClient implements Closeable {
                 .withAckQuorumSize(getAckQuorumSize(copyCount))
                 .withDigestType(DigestType.CRC32C)
                 .withPassword(PASSWORD)
-                .withCustomMetadata(owner.toCustomMetadata())
+                .withCustomMetadata(attributes)
                 .makeAdv()
                 .withLedgerId(ledgerId)
                 .execute();
@@ -111,7 +111,7 @@ public final class LedgerClient implements Closeable {
         return registry.getRegistrations();
     }
 
-    boolean canCreateLedger() {
+    public boolean canCreateLedger() {
         return registryClient.getCandidates().size() >= getAckQuorumSize(copyCount);
     }
 
@@ -120,6 +120,11 @@ public final class LedgerClient implements Closeable {
         List<BookieId> ensemble = ledger.getAllEnsembles().lastEntry().getValue();
         Set<BookieId> candidates = registryClient.getCandidates();
         return candidates.containsAll(ensemble) && ensemble.size() == chooseEnsembleSize(candidates);
+    }
+
+    /** Returns the number of copies that a ledger created now would have. */
+    public int getNewEnsembleSize() {
+        return chooseEnsembleSize(registryClient.getCandidates());
     }
 
     private int chooseEnsembleSize(Set<BookieId> candidates) {
@@ -144,6 +149,16 @@ public final class LedgerClient implements Closeable {
                 .withLedgerId(ledgerId)
                 .withDigestType(DigestType.CRC32C)
                 .withPassword(PASSWORD);
+    }
+
+    CompletableFuture<AvailabilityOfEntriesOfLedger> listEntries(long ledgerId, BookieId bookie) {
+        return getBookieClient()
+                .getListOfEntriesOfLedger(bookie, ledgerId)
+                .exceptionallyCompose(
+                        cause -> BKException.getExceptionCode(cause) == BKException.Code.NoSuchLedgerExistsException
+                                ? CompletableFuture.completedFuture(
+                                        AvailabilityOfEntriesOfLedger.EMPTY_AVAILABILITYOFENTRIESOFLEDGER)
+                                : CompletableFuture.failedFuture(cause));
     }
 
     BookieClient getBookieClient() {

@@ -41,7 +41,7 @@ public final class LedgerCopier {
     public int copyMissingEntries(LedgerMetadata ledger, BookieId target) {
         String operation = "copy ledger " + ledger.getLedgerId() + " to " + target;
         AvailabilityOfEntriesOfLedger stored =
-                LogFailures.awaitResult(operation, listEntries(ledger.getLedgerId(), target));
+                LogFailures.awaitResult(operation, client.listEntries(ledger.getLedgerId(), target));
         List<Long> missingIds = LongStream.rangeClosed(0, ledger.getLastEntryId())
                 .filter(entryId -> !stored.isEntryAvailable(entryId))
                 .boxed()
@@ -64,7 +64,7 @@ public final class LedgerCopier {
     public AvailabilityOfEntriesOfLedger fenceAndListEntries(long ledgerId, BookieId bookie) {
         return LogFailures.awaitResult(
                 "compare ledger " + ledgerId + " with its copy on " + bookie,
-                fenceLedger(ledgerId, bookie).thenCompose(ignored -> listEntries(ledgerId, bookie)));
+                fenceLedger(ledgerId, bookie).thenCompose(ignored -> client.listEntries(ledgerId, bookie)));
     }
 
     private CompletableFuture<Void> fenceLedger(long ledgerId, BookieId bookie) {
@@ -90,16 +90,6 @@ public final class LedgerCopier {
             result.completeExceptionally(e);
         }
         return result;
-    }
-
-    private CompletableFuture<AvailabilityOfEntriesOfLedger> listEntries(long ledgerId, BookieId bookie) {
-        return client.getBookieClient()
-                .getListOfEntriesOfLedger(bookie, ledgerId)
-                .exceptionallyCompose(
-                        cause -> BKException.getExceptionCode(cause) == BKException.Code.NoSuchLedgerExistsException
-                                ? CompletableFuture.completedFuture(
-                                        AvailabilityOfEntriesOfLedger.EMPTY_AVAILABILITYOFENTRIESOFLEDGER)
-                                : CompletableFuture.failedFuture(cause));
     }
 
     /** Completes with the size of the entry in bytes. */

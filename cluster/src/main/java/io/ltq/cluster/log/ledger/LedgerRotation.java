@@ -3,6 +3,7 @@ package io.ltq.cluster.log.ledger;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.LogFailures;
@@ -89,7 +90,8 @@ public final class LedgerRotation implements Closeable {
                 .thenCompose(ignored -> openLog());
     }
 
-    public void maintainLedgers() {
+    /** Only a member, as {@code isMember} says, creates ledgers. */
+    public void maintainLedgers(boolean isMember) {
         long nowNanos = context.clock().getNanos();
         if (nowNanos - lastRenewalNanos
                 >= Math.min(
@@ -102,8 +104,14 @@ public final class LedgerRotation implements Closeable {
         writers.forEach(this::removeIfDone);
         writers.forEach(LedgerWriter::confirmLastCommit);
         notifyRestartedBookies();
-        if (!isClosed && isRotationDue(nowNanos) && client.canCreateLedger()) {
+        if (isClosed || !isRotationDue(nowNanos)) {
+            return;
+        }
+        if (isMember && client.canCreateLedger()) {
             rotateLedger(nowNanos);
+        } else {
+            // Without a successor the ledger must still expire, which may be what frees the disks for one.
+            Optional.ofNullable(current).ifPresent(LedgerWriter::sealLedger);
         }
     }
 
@@ -167,17 +175,35 @@ public final class LedgerRotation implements Closeable {
                                 context.retention().toNanos() / 2);
     }
 
-    private void rotateLedger(long nowNanos) {
+    /** Returns a new log in a ledger that no other log shares. Blocks. */
+    public SlotLog openDedicatedLog() {
+        LedgerWriter writer = createWriter();
+        SlotLog log = writer.openLog().orElseThrow();
+        writer.sealLedger();
+        writers.add(writer);
+        return log;
+    }
+
+    private LedgerWriter createWriter() {
+        long startNanos = context.clock().getNanos();
         // A random id needs no coordination, and is not used again even if ZooKeeper's data is reset.
         long ledgerId = RANDOM.nextLong() & LEDGER_ID_MASK;
         LedgerOwner owner = owners.get();
-        // A creation that reports a failure may have taken effect.
-        unclosedLedgerIds.add(ledgerId);
-        WriteAdvHandle handle = LogFailures.awaitResult("create a ledger", client.createLedger(ledgerId, owner));
-        unclosedLedgerIds.remove(ledgerId);
+        try {
+            WriteAdvHandle handle = LogFailures.awaitResult(
+                    "create a ledger",
+                    client.createLedger(ledgerId, LedgerAttributes.createAttributes(owner, context.retention())));
+            return new LedgerWriter(handle, owner, context, startNanos);
+        } catch (RuntimeException e) {
+            // A creation that reports a failure may have taken effect.
+            unclosedLedgerIds.add(ledgerId);
+            throw e;
+        }
+    }
 
+    private void rotateLedger(long nowNanos) {
         LedgerWriter previous = current;
-        LedgerWriter successor = new LedgerWriter(handle, owner, context, nowNanos);
+        LedgerWriter successor = createWriter();
         writers.add(successor);
         current = successor;
         segmentStartNanos = nowNanos;

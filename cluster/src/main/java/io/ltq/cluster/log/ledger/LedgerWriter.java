@@ -9,9 +9,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +50,7 @@ final class LedgerWriter {
     private boolean isIdle = true;
     private boolean isSealed;
     private int slotCount;
-    private int openLogCount;
+    private final Set<SlotLog> openLogs = new HashSet<>();
 
     // Confined to the commit thread.
     private final EntryPacker packer = new EntryPacker();
@@ -90,8 +92,18 @@ final class LedgerWriter {
         if (!acceptsLogs()) {
             return Optional.empty();
         }
-        openLogCount++;
-        return Optional.of(new SlotLog(this, slotCount++));
+        SlotLog log = new SlotLog(this, slotCount++);
+        openLogs.add(log);
+        return Optional.of(log);
+    }
+
+    /** Returns whether only the open logs keep the ledger, and with it some closed logs, from expiring. */
+    synchronized boolean retainsClosedLogs() {
+        return isSealed && openLogs.size() < slotCount;
+    }
+
+    private synchronized List<SlotLog> listOpenLogs() {
+        return List.copyOf(openLogs);
     }
 
     /** Refuses new logs; the open ones continue. */
@@ -101,7 +113,7 @@ final class LedgerWriter {
 
     /** Returns whether the ledger is sealed, all its logs are closed and all their records are acknowledged. */
     synchronized boolean isFinished() {
-        return isSealed && openLogCount == 0 && isIdle;
+        return isSealed && openLogs.isEmpty() && isIdle;
     }
 
     CompletableFuture<Void> appendRecord(int slot, byte[] record) {
@@ -114,9 +126,9 @@ final class LedgerWriter {
         return completion;
     }
 
-    synchronized void closeLog(int slot) {
-        openLogCount--;
-        submitCommand(() -> packer.closeSlot(slot));
+    synchronized void closeLog(SlotLog log) {
+        openLogs.remove(log);
+        submitCommand(() -> packer.closeSlot(log.getLocation().slot()));
     }
 
     /** Writes an entry even if no record is pending, unless the ledger is unused. */
@@ -132,7 +144,7 @@ final class LedgerWriter {
         context.commitThread().execute(this::acknowledgeCommits);
     }
 
-    /** Fails all pending and later appends; the future completes once the pending ones have failed. */
+    /** Fails all open logs, with their pending and later appends; the future completes once the pending ones have failed. */
     CompletableFuture<Void> failLedger(Throwable cause) {
         failure.compareAndSet(null, LogFailures.createUnavailable("write ledger " + handle.getId(), cause));
         return CompletableFuture.runAsync(this::failPendingRecords, context.commitThread());
@@ -146,6 +158,7 @@ final class LedgerWriter {
         commitsInFlight.clear();
         takeCommands().forEach(Runnable::run);
         packer.failRecords(cause);
+        listOpenLogs().forEach(SlotLog::reportFailure);
     }
 
     private synchronized boolean submitCommand(Runnable command) {

@@ -15,6 +15,7 @@ import io.ltq.cluster.log.metadata.LogFailures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
@@ -46,6 +47,11 @@ public final class LogReader {
 
     public List<byte[]> readRecords(LogLocation location) {
         return createScanner(openLedger(location), location).scanRecords();
+    }
+
+    /** Passes the acknowledged records of a log that this process writes to {@code action}, in order. */
+    public void forEachRecord(SlotLog log, Consumer<byte[]> action) {
+        createScanner(log.getLedger(), log.getLocation()).forEachRecord(action);
     }
 
     /**

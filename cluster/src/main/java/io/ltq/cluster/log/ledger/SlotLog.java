@@ -2,12 +2,14 @@ package io.ltq.cluster.log.ledger;
 
 import io.ltq.engine.spi.QueryLog;
 import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.ReadHandle;
 
 /** The log of one query in a slot of a shared ledger. One thread at a time calls it. */
 public final class SlotLog implements QueryLog {
 
     private final LedgerWriter writer;
     private final int slot;
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
     private boolean isClosed;
 
@@ -25,6 +27,25 @@ public final class SlotLog implements QueryLog {
         return writer.getOwner().idKey();
     }
 
+    /** Returns the writer's view of the ledger, which includes every acknowledged record. Thread-safe. */
+    public ReadHandle getLedger() {
+        return writer.getHandle();
+    }
+
+    /** Returns whether this log keeps closed logs of its ledger from expiring. Thread-safe. */
+    public boolean retainsClosedLogs() {
+        return writer.retainsClosedLogs();
+    }
+
+    void reportFailure() {
+        failure.complete(null);
+    }
+
+    @Override
+    public void addFailureListener(Runnable listener) {
+        failure.thenRun(listener);
+    }
+
     @Override
     public CompletableFuture<Void> appendRecord(byte[] record) {
         return isClosed
@@ -37,7 +58,7 @@ public final class SlotLog implements QueryLog {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            writer.closeLog(slot);
+            writer.closeLog(this);
         }
     }
 }

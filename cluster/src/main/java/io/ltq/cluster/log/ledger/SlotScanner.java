@@ -1,8 +1,11 @@
 package io.ltq.cluster.log.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -27,6 +30,34 @@ final class SlotScanner {
     /** Returns whether the writer has closed the log, in which case {@link #scanRecords} finds all its records. */
     boolean isClosed() {
         return lastEntry.isClosed(slot);
+    }
+
+    /** Passes the records to {@code action} in order. It reads some entries twice, and so never holds the whole log. */
+    void forEachRecord(Consumer<byte[]> action) {
+        Deque<int[]> batches = new ArrayDeque<>();
+        int[] entryIds = IntStream.of(lastEntry.getLastEntryId(slot))
+                .filter(id -> id >= 0)
+                .toArray();
+        while (entryIds.length > 0) {
+            batches.addFirst(entryIds);
+            entryIds = selectChunks(readEntry(entryIds[0])).get(0).earlierEntryIds();
+        }
+        List<Entry.Chunk> recordChunks = new ArrayList<>();
+        for (int[] batch : batches) {
+            for (Entry entry : entryReader.apply(batch)) {
+                for (Entry.Chunk chunk : selectChunks(entry)) {
+                    recordChunks.add(chunk);
+                    if (chunk.isLast()) {
+                        action.accept(joinChunks(recordChunks));
+                        recordChunks.clear();
+                    }
+                }
+            }
+        }
+    }
+
+    private List<Entry.Chunk> selectChunks(Entry entry) {
+        return entry.chunks().stream().filter(chunk -> chunk.slot() == slot).toList();
     }
 
     /** {@code sizeListener} receives the size of each chunk before it is kept. */

@@ -8,6 +8,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.ConditionTimer;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.Registration;
@@ -57,7 +58,7 @@ public final class LedgerRepair {
     }
 
     public void repairLedgers(List<Versioned<LedgerMetadata>> ledgers) {
-        Set<BookieId> running = registry.selectBookies(Registration::isRunning);
+        Set<BookieId> running = registry.selectBookies(Registration::isHealthy);
         Set<BookieId> writable = registry.selectBookies(Registration::isWritable);
         Set<BookieId> lost = absenceTimer.selectTimedOutKeys(ledgers.stream()
                 .flatMap(ledger -> listBookies(ledger.getValue()).stream())

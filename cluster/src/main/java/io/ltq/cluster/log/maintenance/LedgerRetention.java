@@ -3,29 +3,37 @@ package io.ltq.cluster.log.maintenance;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.ClusterClock;
+import io.ltq.cluster.log.metadata.ConditionTimer;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.LedgerOwner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
  * Closes the ledgers of writers that have left, and deletes ledgers one retention period after they were closed. A
- * ledger that cannot be recovered, because too many copies are lost, is deleted one period after it was fenced. One
- * thread calls {@link #expireLedgers}.
+ * ledger that cannot be recovered, because too many copies are lost, is deleted one period after it was fenced. The time
+ * in which a ledger awaits a missing node does not count. One thread calls {@link #expireLedgers}.
  */
 public final class LedgerRetention {
+    /** Bounds how long private rows stay on the disks for a node that never returns. */
+    private static final Duration MAX_OUTAGE = Duration.ofDays(1);
+
     private final LedgerClient client;
     private final LedgerCatalog catalog;
     private final BookieRegistry registry;
     private final ClusterClock clusterClock;
-    private final Duration retention;
+    private final MaintenanceConfig config;
+    private final Supplier<Map<BookieId, String>> currentDisks;
     private final ConditionTimer<Long> orphanTimer;
     private final LongAdder deletedLedgerCount = new LongAdder();
 
@@ -34,12 +42,14 @@ public final class LedgerRetention {
             LedgerCatalog catalog,
             BookieRegistry registry,
             ClusterClock clusterClock,
+            Supplier<Map<BookieId, String>> currentDisks,
             MaintenanceConfig config) {
         this.client = client;
         this.catalog = catalog;
         this.registry = registry;
         this.clusterClock = clusterClock;
-        retention = config.retention();
+        this.currentDisks = currentDisks;
+        this.config = config;
         orphanTimer = new ConditionTimer<>(config.clock(), config.absenceTimeout());
     }
 
@@ -50,9 +60,10 @@ public final class LedgerRetention {
     public void expireLedgers(List<Versioned<LedgerMetadata>> ledgers) {
         recoverOrphans(
                 ledgers.stream().map(Versioned::getValue).filter(this::isOrphan).toList());
+        OutageDetector outages = new OutageDetector(registry.listMembers(), config.copyCount(), currentDisks);
         ledgers.stream()
                 .filter(ledger -> ledger.getValue().getState() != LedgerMetadata.State.OPEN)
-                .forEach(this::expireLedger);
+                .forEach(ledger -> expireLedger(ledger, outages.hasOutage(ledger.getValue())));
     }
 
     /** A recovery that fails is repeated by a later call. */
@@ -66,17 +77,28 @@ public final class LedgerRetention {
     }
 
     /** The period starts again when a fenced ledger is closed, since only then can its queries be resumed. */
-    private void expireLedger(Versioned<LedgerMetadata> versioned) {
+    private void expireLedger(Versioned<LedgerMetadata> versioned, boolean hasOutage) {
         LedgerMetadata ledger = versioned.getValue();
         OptionalLong timestamp = LedgerAttributes.findStateTimestamp(ledger);
         if (timestamp.isEmpty()) {
             catalog.updateLedger(
-                    LedgerAttributes.withStateTimestamp(ledger, clusterClock.createTimestamp()),
+                    LedgerAttributes.withStateTimestamp(
+                            LedgerAttributes.withOutageEnded(ledger, clusterClock), clusterClock.createTimestamp()),
                     versioned.getVersion());
-        } else if (clusterClock.measureAge(timestamp.getAsLong()).compareTo(retention) >= 0) {
+        } else if (hasOutage != LedgerAttributes.findOutageStart(ledger).isPresent()) {
+            catalog.updateLedger(
+                    hasOutage
+                            ? LedgerAttributes.withOutageStart(ledger, clusterClock.createTimestamp())
+                            : LedgerAttributes.withOutageEnded(ledger, clusterClock),
+                    versioned.getVersion());
+        } else if (clusterClock.measureAge(timestamp.getAsLong()).compareTo(getLifetime(ledger, hasOutage)) >= 0) {
             catalog.deleteLedger(ledger.getLedgerId(), versioned.getVersion());
             deletedLedgerCount.increment();
         }
+    }
+
+    private Duration getLifetime(LedgerMetadata ledger, boolean hasOutage) {
+        return LedgerAttributes.getRetention(ledger, config.retention()).plus(hasOutage ? MAX_OUTAGE : Duration.ZERO);
     }
 
     private boolean hasRestarted(LedgerOwner owner) {

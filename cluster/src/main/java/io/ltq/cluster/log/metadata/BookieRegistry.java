@@ -18,14 +18,17 @@ public final class BookieRegistry implements Closeable {
     private static final String ROOT = "/bookies";
 
     private final MetadataStore store;
+    private final MemberFilter members;
     private final CuratorCache cache;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Registration, Long> sessionIds = Map.of();
 
-    public BookieRegistry(MetadataStore store) {
+    public BookieRegistry(MetadataStore store, MemberFilter members) {
         this.store = store;
+        this.members = members;
         cache = store.createCache(ROOT);
         cache.listenable().addListener((type, previous, current) -> reloadRegistrations());
+        members.addListener(this::notifyListeners);
         cache.start();
     }
 
@@ -35,6 +38,10 @@ public final class BookieRegistry implements Closeable {
                 .collect(Collectors.toUnmodifiableMap(
                         node -> Json.decodeValue(node.getData(), Registration.class),
                         node -> node.getStat().getEphemeralOwner()));
+        notifyListeners();
+    }
+
+    private synchronized void notifyListeners() {
         listeners.forEach(Runnable::run);
     }
 
@@ -44,15 +51,24 @@ public final class BookieRegistry implements Closeable {
         listener.run();
     }
 
+    /** Includes the processes that the cluster has removed, whose copies can still be read. */
     public Set<Registration> getRegistrations() {
         return sessionIds.keySet();
     }
 
-    public Set<BookieId> selectBookies(Predicate<Registration> filter) {
+    public boolean isMember(String nodeId, long incarnation) {
+        return members.isMember(nodeId, incarnation);
+    }
+
+    public List<Registration> listMembers() {
         return getRegistrations().stream()
-                .filter(filter)
-                .map(Registration::bookieId)
-                .collect(Collectors.toSet());
+                .filter(node -> isMember(node.nodeId(), node.incarnation()))
+                .toList();
+    }
+
+    /** Returns the bookies of the members that match {@code filter}. */
+    public Set<BookieId> selectBookies(Predicate<Registration> filter) {
+        return listMembers().stream().filter(filter).map(Registration::bookieId).collect(Collectors.toSet());
     }
 
     public boolean isRegistered(String nodeId, long incarnation) {

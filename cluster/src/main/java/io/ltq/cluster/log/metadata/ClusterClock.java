@@ -12,7 +12,7 @@ import org.apache.zookeeper.CreateMode;
  * milliseconds in ZooKeeper. A node that finds the count unchanged adds the time for which it has seen that version.
  *
  * <p>Invariant: {@link #measureAge} of a {@link #createTimestamp} never exceeds the real time between the two calls, on
- * any two nodes. The clock stands still while no node runs. See journal/retention.md.
+ * any two nodes. The clock stands still while no member reaches the coordinators, so an outage expires nothing. See journal/retention.md.
  *
  * <p>Thread-safe. One thread calls {@link #synchronizeClock}, which blocks.
  */
@@ -24,13 +24,19 @@ public final class ClusterClock {
 
     private final MetadataStore store;
     private final LongSupplier nanoClock;
+    private final long maxStepMillis;
     private volatile Observation latest;
 
-    /** The least known upper bound of cluster time minus local time. That difference never grows. */
+    /** The least known upper bound of cluster time minus local time. That difference grows only while the local clock is suspended. */
     private volatile long maxOffsetMillis;
 
-    /** Rewrites the count unchanged, because the time since it was written is unknown to this process. Blocks. */
-    public ClusterClock(MetadataStore store, LongSupplier nanoClock) {
+    /**
+     * Rewrites the count unchanged, because the time since it was written is unknown to this process. Blocks.
+     *
+     * @param maxStep how much of the time after an observation counts; the rest is an outage
+     */
+    public ClusterClock(MetadataStore store, LongSupplier nanoClock, Duration maxStep) {
+        maxStepMillis = maxStep.toMillis();
         this.store = store;
         this.nanoClock = nanoClock;
         Optional<Observation> written = Optional.empty();
@@ -52,7 +58,7 @@ public final class ClusterClock {
         long observedAgeMillis = observation.clusterMillis() - timestampMillis;
         // Only a positive age proves that the timestamp was created before the observation.
         return observedAgeMillis > 0
-                ? Duration.ofMillis(observedAgeMillis + getLocalMillis() - observation.localEndMillis())
+                ? Duration.ofMillis(observedAgeMillis + measureStep(observation, getLocalMillis()))
                 : Duration.ZERO;
     }
 
@@ -63,14 +69,20 @@ public final class ClusterClock {
         if (current.version() != previous.version()) {
             recordObservation(current, previous.localStartMillis());
         } else {
-            advanceCount(current, current.localEndMillis() - previous.localEndMillis())
+            advanceCount(current, measureStep(previous, current.localEndMillis()))
                     .ifPresent(written -> recordObservation(written, written.localStartMillis()));
         }
     }
 
+    private long measureStep(Observation start, long localMillis) {
+        return Math.min(maxStepMillis, localMillis - start.localEndMillis());
+    }
+
     private void recordObservation(Observation observation, long writtenAfterLocalMillis) {
         long previousOffsetMillis = maxOffsetMillis;
-        maxOffsetMillis = Math.min(previousOffsetMillis, observation.clusterMillis() - writtenAfterLocalMillis);
+        long offsetMillis = observation.clusterMillis() - writtenAfterLocalMillis;
+        boolean wasSuspended = observation.clusterMillis() - observation.localEndMillis() > previousOffsetMillis;
+        maxOffsetMillis = wasSuspended ? offsetMillis : Math.min(previousOffsetMillis, offsetMillis);
         latest = observation;
     }
 

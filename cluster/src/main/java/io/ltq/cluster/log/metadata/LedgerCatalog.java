@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.LongVersion;
 import org.apache.bookkeeper.versioning.Version;
 import org.apache.bookkeeper.versioning.Versioned;
@@ -49,6 +51,15 @@ public final class LedgerCatalog {
                 .toList();
     }
 
+    /** Returns the ids of the ledgers that have had {@code bookie} in an ensemble. */
+    public List<Long> listLedgerIds(BookieId bookie) {
+        return readLedgers(ledgerId -> true).stream()
+                .map(Versioned::getValue)
+                .filter(ledger -> LedgerAttributes.listBookies(ledger).contains(bookie))
+                .map(LedgerMetadata::getLedgerId)
+                .toList();
+    }
+
     /** Returns the stored metadata, or nothing if the id is in use. */
     Optional<Versioned<LedgerMetadata>> createLedger(LedgerMetadata ledger) {
         return store.createNode(getPath(ledger.getLedgerId()), encodeLedger(ledger), CreateMode.PERSISTENT)
@@ -62,6 +73,19 @@ public final class LedgerCatalog {
         return store.updateNode(getPath(ledger.getLedgerId()), encodeLedger(ledger), version)
                 ? Optional.of(new Versioned<>(ledger, new LongVersion(version + 1L)))
                 : Optional.empty();
+    }
+
+    /** Applies {@code change} to the current metadata, unless the ledger is deleted. */
+    public void changeLedger(long ledgerId, UnaryOperator<LedgerMetadata> change) {
+        findLedger(ledgerId)
+                .filter(ledger -> updateLedger(change.apply(ledger.getValue()), ledger.getVersion())
+                        .isEmpty())
+                .ifPresent(conflict -> changeLedger(ledgerId, change));
+    }
+
+    /** Deletes the metadata in whichever version it has. */
+    public void deleteLedger(long ledgerId) {
+        store.deleteNode(getPath(ledgerId), MetadataStore.ANY_VERSION);
     }
 
     /** Deletes the metadata, after which the garbage collector of each bookie deletes the entries. */

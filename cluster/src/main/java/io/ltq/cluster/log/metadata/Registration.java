@@ -10,6 +10,8 @@ public record Registration(String nodeId, long incarnation, String diskId, Strin
         WRITABLE,
         /** Serves its existing ledgers but gets no new ones. */
         LOW_SPACE,
+        /** Runs, but its disk completes no sync. */
+        STALLED,
         STOPPED
     }
 
@@ -20,6 +22,12 @@ public record Registration(String nodeId, long incarnation, String diskId, Strin
     @JsonIgnore
     public boolean isWritable() {
         return state == State.WRITABLE;
+    }
+
+    /** Returns whether the bookie counts as a copy of the entries that it has. */
+    @JsonIgnore
+    public boolean isHealthy() {
+        return state == State.WRITABLE || state == State.LOW_SPACE;
     }
 
     @JsonIgnore

@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.ledger;
 
+import io.ltq.cluster.log.TestMembers;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
@@ -21,13 +22,14 @@ public final class RawLedger implements AutoCloseable {
     private final WriteAdvHandle handle;
 
     public RawLedger(MetadataStore store, int copyCount) throws IOException {
-        registry = new BookieRegistry(store);
+        registry = new BookieRegistry(store, new TestMembers());
         Awaitility.await()
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> registry.getRegistrations().size() == copyCount);
         LedgerManager manager = new CatalogLedgerManager(new LedgerCatalog(store), task -> new Thread(task).start());
         client = new LedgerClient(registry, manager, BookieSecurity.of("127.0.0.1", null), "raw", copyCount);
-        handle = client.createLedger(1, LedgerOwner.generateOwner("raw", 0)).join();
+        handle = client.createLedger(1, LedgerOwner.generateOwner("raw", 0).toCustomMetadata())
+                .join();
     }
 
     public CompletableFuture<Long> writeEntry(long entryId) {

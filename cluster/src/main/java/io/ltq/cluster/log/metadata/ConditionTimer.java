@@ -1,4 +1,4 @@
-package io.ltq.cluster.log.maintenance;
+package io.ltq.cluster.log.metadata;
 
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
@@ -22,7 +22,7 @@ public final class ConditionTimer<K> {
     }
 
     /** Takes all keys for which the condition holds now, and returns those for which it has held for the timeout. */
-    Set<K> selectTimedOutKeys(Set<K> keys) {
+    public Set<K> selectTimedOutKeys(Set<K> keys) {
         long nowNanos = clock.getNanos();
         startNanosByKey.keySet().retainAll(keys);
         return keys.stream()

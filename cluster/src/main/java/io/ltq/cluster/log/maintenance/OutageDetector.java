@@ -1,0 +1,56 @@
+package io.ltq.cluster.log.maintenance;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import io.ltq.cluster.log.ledger.LedgerClient;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
+import io.ltq.cluster.log.metadata.Registration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+
+/**
+ * Tells, for one state of the registry, whether the queries of a ledger cannot be resumed until a missing node returns.
+ * A node with a full disk is not missing: only the expiry of ledgers frees its space. Not thread-safe; methods block.
+ */
+final class OutageDetector {
+    private final boolean hasTooFewMembers;
+    private final Set<BookieId> runningBookies;
+    private final Supplier<Set<BookieId>> missingDisks;
+
+    /** {@code currentDisks} returns the node id of each bookie, running or not, whose disk has not been replaced. */
+    OutageDetector(List<Registration> members, int copyCount, Supplier<Map<BookieId, String>> currentDisks) {
+        hasTooFewMembers = members.size() < LedgerClient.getAckQuorumSize(copyCount);
+        runningBookies = members.stream()
+                .filter(Registration::isRunning)
+                .map(Registration::bookieId)
+                .collect(Collectors.toSet());
+        Set<String> memberIds = members.stream().map(Registration::nodeId).collect(Collectors.toSet());
+        missingDisks =
+                Suppliers.memoize(() -> Maps.filterValues(currentDisks.get(), nodeId -> !memberIds.contains(nodeId))
+                        .keySet());
+    }
+
+    boolean hasOutage(LedgerMetadata ledger) {
+        return hasTooFewMembers
+                || ledger.getAllEnsembles().values().stream()
+                        .anyMatch(ensemble -> ensemble.stream()
+                                                .filter(runningBookies::contains)
+                                                .count()
+                                        < countRequiredBookies(ledger)
+                                && !Collections.disjoint(ensemble, missingDisks.get()));
+    }
+
+    /** A recovery can need every bookie, and an entry of an unverified ledger may be on an ack quorum only. */
+    private static int countRequiredBookies(LedgerMetadata ledger) {
+        if (!ledger.isClosed()) {
+            return ledger.getEnsembleSize();
+        }
+        return LedgerAttributes.isVerified(ledger) ? 1 : ledger.getEnsembleSize() - ledger.getAckQuorumSize() + 1;
+    }
+}

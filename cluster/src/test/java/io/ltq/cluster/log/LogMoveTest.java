@@ -1,0 +1,136 @@
+package io.ltq.cluster.log;
+
+import static io.ltq.cluster.log.LogCluster.appendRecords;
+import static io.ltq.cluster.log.LogCluster.assertFailure;
+import static io.ltq.cluster.log.LogCluster.createRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.ltq.api.ErrorCode;
+import io.ltq.cluster.log.QueryLogStore.WritableLog;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.bookkeeper.net.BookieId;
+import org.junit.jupiter.api.Test;
+
+/** The log of a query that outlasts the others in its ledger. */
+class LogMoveTest extends LogClusterTestBase {
+    private static final Duration CLOCK_STEP = Duration.ofMillis(500);
+
+    @Test
+    void releasesSharedLedgerWhileQueryKeepsAppending() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.enableMoves();
+        cluster.startNodes("a");
+        // More entries than two chunks have pointers.
+        List<byte[]> records =
+                new ArrayList<>(createRecords(IntStream.range(70_000, 70_080).toArray()));
+        WritableLog running = cluster.writeLog("a", records);
+        cluster.writeLog("a", RECORDS).log().close();
+        List<CompletableFuture<Void>> appends = new ArrayList<>();
+
+        cluster.advanceClockUntil(CLOCK_STEP, () -> {
+            records.add(Ints.toByteArray(records.size()));
+            appends.add(running.log().appendRecord(Iterables.getLast(records)));
+            return cluster.findFirstLedger(running.queryId()).orElseThrow().isClosed();
+        });
+        cluster.advanceClockUntil(
+                Duration.ofMinutes(1),
+                () -> cluster.findFirstLedger(running.queryId()).isEmpty());
+
+        assertThat(appends).allSatisfy(append -> assertThat(append).succeedsWithin(Duration.ofMinutes(1)));
+        appendRecords(running, RECORDS);
+        records.addAll(RECORDS);
+        assertThat(cluster.claimLog("a", running.queryId()).earlierRecords()).containsExactlyElementsOf(records);
+    }
+
+    @Test
+    void replacesLostCopyOfIdleLog() throws IOException {
+        cluster.enableMoves();
+        cluster.startNodes("a", "b", "c");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.startNodes("d");
+        BookieId lostBookie = cluster.getBookie("b");
+
+        cluster.stopNodes("b");
+        cluster.advanceClockUntil(
+                CLOCK_STEP,
+                () -> !LedgerAttributes.listBookies(cluster.getCurrentLedger(queryId))
+                        .contains(lostBookie));
+
+        cluster.stopNodes("a", "c");
+        cluster.assertReadable("d", queryId, RECORDS);
+    }
+
+    @Test
+    void doesNotCountCopyWithGap() throws IOException {
+        writeLogWithGapOnB();
+        cluster.awaitMaintenance();
+
+        assertThat(cluster.reportReplication("c").requiredNodeIds()).contains("a", "c");
+    }
+
+    @Test
+    void replacesCopyWithGap() throws IOException {
+        cluster.enableMoves();
+        String queryId = writeLogWithGapOnB();
+
+        cluster.advanceClockUntil(
+                CLOCK_STEP,
+                () -> cluster.reportReplication("c").requiredNodeIds().isEmpty());
+
+        cluster.assertReadable("b", queryId, RECORDS);
+        assertThat(cluster.getCurrentLedger(queryId).getLedgerId())
+                .isNotEqualTo(QueryId.parseId(queryId).location().ledgerId());
+    }
+
+    @Test
+    void reportsFenceToIdleLog() throws IOException {
+        cluster.startNodes("a", "b", "c");
+        WritableLog idle = cluster.writeLog("a", RECORDS);
+        CompletableFuture<Void> failure = new CompletableFuture<>();
+        idle.log().addFailureListener(() -> failure.complete(null));
+
+        cluster.claimLog("b", idle.queryId());
+
+        assertThat(failure).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void failsLogWhoseClaimAnotherNodeHasTaken() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.enableMoves();
+        cluster.startNodes("a");
+        WritableLog log = cluster.writeLog("a", RECORDS);
+        CompletableFuture<Void> failure = new CompletableFuture<>();
+        log.log().addFailureListener(() -> failure.complete(null));
+        QueryId id = QueryId.parseId(log.queryId());
+        QueryLogStore.LogWriter other = new QueryLogStore.LogWriter("b", 0, 1);
+        new ClaimStore(cluster.getMetadata(), new LedgerCatalog(cluster.getMetadata()))
+                .storeClaim(id, new ClaimStore.Claim(id.location(), other));
+        cluster.writeLog("a", RECORDS).log().close();
+
+        cluster.advanceClockUntil(CLOCK_STEP, failure::isDone);
+
+        assertFailure(log.log().appendRecord(new byte[1]), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.getNode("a").findWriter(log.queryId()).join()).isEqualTo(other);
+    }
+
+    /** Restarts node b while an open log is written, and returns the query's id. */
+    private String writeLogWithGapOnB() throws IOException {
+        cluster.startNodes("a", "b", "c");
+        WritableLog log = cluster.writeLog("a", RECORDS.subList(0, 2));
+        cluster.stopNodes("b");
+        appendRecords(log, RECORDS.subList(2, 5));
+        cluster.assertReadable("c", log.queryId(), RECORDS);
+        cluster.startNodes("b");
+        return log.queryId();
+    }
+}

@@ -1,0 +1,90 @@
+package io.ltq.cluster.log;
+
+import static io.ltq.cluster.log.LogCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.cluster.log.metadata.ClusterClock;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Time in which a query cannot be resumed does not count toward its retention. */
+class OutageTest extends LogClusterTestBase {
+    @Test
+    void keepsLedgerThatAwaitsMissingNode() throws IOException {
+        String queryId = blockRecovery();
+
+        cluster.advanceClusterClock(Duration.ofHours(1));
+        cluster.awaitMaintenance();
+        cluster.startNodes("b");
+        cluster.awaitMaintenance();
+
+        BookKeeperLogStore store = cluster.getNode("c");
+        QueryLogStore.LogWriter writer = store.findWriter(queryId).join();
+        waitUntil(() -> store.recoverRecords(queryId, writer).join() != null);
+        QueryLogStore.RecoveredLog log = store.recoverRecords(queryId, writer).join();
+        assertThat(log.records()).containsExactlyElementsOf(RECORDS);
+        assertThat(log.age()).isLessThan(LogCluster.RETENTION);
+        cluster.advanceClockUntil(
+                Duration.ofSeconds(10), () -> cluster.findFirstLedger(queryId).isEmpty());
+    }
+
+    @Test
+    void deletesLedgerWhoseNodeNeverReturns() throws IOException {
+        String queryId = blockRecovery();
+
+        cluster.advanceClusterClock(Duration.ofHours(25));
+
+        waitUntil(() -> cluster.findFirstLedger(queryId).isEmpty());
+    }
+
+    @Test
+    void clockSkipsTimeWithoutCoordinators() {
+        AtomicLong nowNanos = new AtomicLong();
+        ClusterClock clock = createClock(nowNanos);
+        long timestamp = clock.createTimestamp();
+        nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        clock.synchronizeClock();
+
+        nowNanos.addAndGet(Duration.ofHours(1).toNanos());
+        assertThat(clock.measureAge(timestamp)).isLessThan(Duration.ofSeconds(10));
+        clock.synchronizeClock();
+        assertThat(clock.measureAge(timestamp)).isLessThan(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void clockRecoversFromSuspensionOfItsMachine() {
+        AtomicLong runningNanos = new AtomicLong();
+        ClusterClock suspended = createClock(new AtomicLong());
+        ClusterClock running = createClock(runningNanos);
+        for (int second = 0; second < 30; second++) {
+            runningNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+            running.synchronizeClock();
+        }
+
+        suspended.synchronizeClock();
+
+        assertThat(running.measureAge(suspended.createTimestamp())).isZero();
+    }
+
+    private ClusterClock createClock(AtomicLong nowNanos) {
+        return new ClusterClock(cluster.getMetadata(), nowNanos::get, LogTuning.DEFAULT.maxClockStep());
+    }
+
+    /** Crashes two of three nodes and restarts only the writer; returns the id of its query. */
+    private String blockRecovery() throws IOException {
+        cluster.startNodes("a", "b", "c");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.stopNodes("b");
+        cluster.crashWriter("a", queryId);
+        cluster.startNodes("a");
+        waitUntil(() -> LedgerAttributes.findStateTimestamp(cluster.getCurrentLedger(queryId))
+                .isPresent());
+        waitUntil(() -> LedgerAttributes.findOutageStart(cluster.getCurrentLedger(queryId))
+                .isPresent());
+        cluster.awaitMaintenance();
+        return queryId;
+    }
+}
