@@ -436,6 +436,11 @@ test("does not call a partial ASK false, or warn of a satisfied LIMIT", async (c
   await submitQuery(page, `ASK { <${pod.url}/limit> :absent ?item }`);
   await page.getByText("The answer is false.").waitFor();
   assert.deepEqual(JSON.parse((await downloadRows(page, "JSON")).content), { head: {}, boolean: false });
+  await submitQuery(page, `SELECT * { <${pod.url}/limit> :item ?item . ?item :name ?name }`, {
+    "Maximum documents": "1",
+  });
+  await waitForLabel(page, "Partial");
+  assert.match((await downloadRows(page, "JSON")).content, /^\{"ltqStatus":"partial",/);
 });
 
 test("shows the cause, the query's id and a retry when a query or its manifest call fails", async (context) => {

@@ -47,7 +47,7 @@ test(
     };
     const onRetry = () => assert.fail("expected no retry");
 
-    const client = new LtqClient({ servers: [node.url], getPodCredential, silenceTimeoutMs: 60_000 });
+    const client = new LtqClient({ servers: [node.url], getPodCredential });
     const result = await client.streamQuery(REQUEST, { onRetry }).collectResult();
 
     assert.equal(result.rows.length, 1);

@@ -136,6 +136,16 @@ class UntrustedQueryTest {
     }
 
     @Test
+    void evaluatesRunawayPatternsThatHaveNoBackReference() {
+        String text = "'" + "a".repeat(60) + "'";
+        EvaluationDriver driver = startQuery("SELECT (REGEX(" + text + ", '(.*a){20}b') || REPLACE(" + text
+                + ", '(.*a){20}b', '') != " + text + " || REGEX(?v20, '(a|b)*c') AS ?found) { "
+                + chainBindings("'a'", "CONCAT(?v, ?v)", 20) + " }");
+
+        assertThat(driver.finishQuery().formatRows()).containsExactly("false");
+    }
+
+    @Test
     void searchesTextOfLargestDocument() {
         EvaluationDriver driver =
                 startQuery("SELECT (CONTAINS(LCASE(?text), 'graz') || REGEX(?text, 'Graz') AS ?v) { ?s :p ?text }");

@@ -141,6 +141,18 @@ class AuthenticatorTest {
     }
 
     @Test
+    void reportsUnknownKeyAsUnavailableWhileTheIssuerIsDown() {
+        assertThat(getUser(issuer.mintToken("alice"))).isNotNull();
+        issuer.startOutage();
+        clock.advanceTime(Duration.ofMinutes(3));
+        issuer.rotateKey();
+        assertFailure(
+                authenticator.authenticateUser(createRequest("Bearer " + issuer.mintToken("bob"))),
+                ErrorCode.UNAVAILABLE,
+                "signing keys");
+    }
+
+    @Test
     void ignoresTokensWithoutAnIssuer() {
         Authenticator anonymous =
                 createAuthenticator(new AuthConfig(List.of(), List.of(), false, List.of(), OPERATOR_TOKEN, List.of()));
