@@ -11,6 +11,7 @@ import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.ClientResources;
 import io.ltq.fetch.http.Connector;
+import io.ltq.fetch.http.ConnectorRouteMonitor;
 import io.ltq.fetch.http.DnsHostResolver;
 import io.ltq.fetch.http.HostResolver;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -18,6 +19,7 @@ import io.ltq.fetch.schedule.Requester;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,6 +40,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final SharedPauses sharedPauses;
     private final CredentialRegistry credentials;
     private final DocumentFetcher queryFetcher;
+    private final RouteMonitor routeMonitor;
 
     /**
      * Starts a fetcher.
@@ -71,14 +74,17 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         sharedPauses = new SharedPauses(timeSource);
         FetchLoop.SharedParts shared =
                 new FetchLoop.SharedParts(config, router, authority, cacheBudget, sharedPauses, timeSource);
+        List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
             Connector connector = new Connector(eventLoop, resolverFactory.apply(eventLoop), resources);
+            connectors.add(connector);
             router.addLoop(new FetchLoop(router.getLoops().size(), eventLoop, connector, shared));
         }
         credentials = new CredentialRegistry(timeSource);
         queryFetcher =
                 new ClientCredentialsFetcher((context, listener) -> openSession(context, listener, null), timeSource);
+        routeMonitor = new ConnectorRouteMonitor(connectors.get(0), router::getLocator);
         router.getLoops().forEach(FetchLoop::startTicks);
     }
 
@@ -107,6 +113,10 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     public CompletableFuture<Void> stopUnauthorizedSends() {
         return CompletableFuture.allOf(
                 router.getLoops().stream().map(FetchLoop::stopUnauthorizedSends).toArray(CompletableFuture[]::new));
+    }
+
+    public RouteMonitor getRouteMonitor() {
+        return routeMonitor;
     }
 
     public SharedPauses getSharedPauses() {

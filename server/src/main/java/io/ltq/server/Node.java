@@ -64,6 +64,7 @@ final class Node implements AutoCloseable {
                     "Joining the cluster: node_id={} coordinators={}",
                     config.self().nodeId(),
                     config.coordinators());
+            membership.monitorRoutes(engineLayer.podFetcher.getRouteMonitor());
             return membership.joinCluster(engineLayer.podFetcher::stopUnauthorizedSends);
         });
         CompletableFuture<Void> initialized = initializeEngine(engineLayer.engine, threads.parsers());

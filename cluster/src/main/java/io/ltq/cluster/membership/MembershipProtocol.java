@@ -13,12 +13,16 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.RouteMonitor;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +54,7 @@ final class MembershipProtocol {
     private final PartitionResolver partitions;
     private final RejoinBackoff rejoinBackoff;
     private final SlowNetworkDetector slowNetwork;
+    private final ClockSkewDetector clockSkew;
     private final ShardPlanner shardPlanner = new ShardPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -60,6 +65,7 @@ final class MembershipProtocol {
     private Supplier<CompletableFuture<Void>> sendBarrier = CompletableFuture::new;
     private FailureDetector detector;
     private LateRenewalDetector lateRenewals;
+    private @Nullable RouteFailureDetector routeFailures;
     private Phase phase = Phase.STARTING;
     private int acknowledgedLayoutVersion = -1;
     private int lastRegistrationId = NO_REGISTRATION;
@@ -71,6 +77,7 @@ final class MembershipProtocol {
         this.partitions = new PartitionResolver(leaseNanos);
         this.rejoinBackoff = new RejoinBackoff(time.getNanos());
         this.slowNetwork = new SlowNetworkDetector(time.getNanos());
+        this.clockSkew = new ClockSkewDetector(time.getNanos());
         this.store = store;
         this.time = time;
         this.viewListener = viewListener;
@@ -103,6 +110,11 @@ final class MembershipProtocol {
     CompletableFuture<Void> joinCluster(Supplier<CompletableFuture<Void>> barrier) {
         sendBarrier = barrier;
         return joined;
+    }
+
+    /** {@code thread} must run its tasks on the membership thread. */
+    void monitorRoutes(RouteMonitor monitor, Executor thread) {
+        routeFailures = new RouteFailureDetector(monitor, thread, time.getNanos());
     }
 
     CompletableFuture<Void> handOverPods() {
@@ -158,7 +170,10 @@ final class MembershipProtocol {
                 partitions.getUnreachableIds(view, startNanos),
                 lateRenewals.isSelfLate(),
                 slowNetwork.getRoundTripMillis(),
-                authority.isIdle(startNanos));
+                authority.isIdle(startNanos),
+                time.getEpochMillis(),
+                routeFailures == null ? List.of() : routeFailures.getUnreachableOrigins(),
+                routeFailures == null ? Set.of() : routeFailures.getUnroutedIds());
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
             lateRenewals.recordRenewal(startNanos, time.getNanos());
@@ -179,6 +194,8 @@ final class MembershipProtocol {
     private void readHeartbeats() {
         ClusterView view = getView();
         List<Integer> ids = slowNetwork.needsAllHeartbeats()
+                        || clockSkew.needsAllHeartbeats()
+                        || (routeFailures != null && routeFailures.needsAllHeartbeats())
                 ? view.listRegistrationIds()
                 : createPlanner().selectMonitoredIds();
         handleSuccess(store.readHeartbeats(view, ids), heartbeats -> {
@@ -188,6 +205,12 @@ final class MembershipProtocol {
                 int memberCount = getView().listRegistrations().size();
                 lateRenewals.recordHeartbeats(current, memberCount, time.getNanos());
                 slowNetwork.recordHeartbeats(current.values(), memberCount, time.getNanos());
+                Registration self = authority.getTable().getSelf();
+                int selfId = self == null ? NO_REGISTRATION : self.id();
+                clockSkew.recordHeartbeats(current, selfId, memberCount, time.getEpochMillis(), time.getNanos());
+                if (routeFailures != null) {
+                    routeFailures.recordHeartbeats(current, selfId, memberCount, time.getNanos());
+                }
                 Proposal removal = createPlanner().planRemoval();
                 submitProposal(removal != null ? removal : new Proposal(planOwnChanges()));
             }
@@ -245,10 +268,18 @@ final class MembershipProtocol {
         ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance(shardPlanner));
         return switch (phase) {
             case STARTING, RUNNING ->
-                hasSlowNetwork() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
+                shouldHandOverPods() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
             case DRAINING -> view.withDrainingMember(self.id());
             case STOPPED -> view.withoutStoppedMember(self.id(), authority.isIdle(time.getNanos()));
         };
+    }
+
+    /** As in {@link #hasSlowNetwork}, the node joins first. */
+    private boolean shouldHandOverPods() {
+        return joined.isDone()
+                && (slowNetwork.isSelfSlow()
+                        || clockSkew.isSelfSkewed()
+                        || (routeFailures != null && routeFailures.isSelfUnrouted()));
     }
 
     private ClusterView planJoin() {

@@ -9,6 +9,7 @@ import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PermitGrant;
+import io.ltq.fetch.RouteMonitor;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -90,6 +91,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
             thread.scheduleWithFixedDelay(this::runTick, 0, intervalNanos, TimeUnit.NANOSECONDS);
             return protocol.joinCluster(() -> sendBarrier.get().thenRunAsync(() -> {}, thread));
         });
+    }
+
+    /** Makes this node hand over its pods while {@code monitor} cannot connect to origins to which another member can. */
+    public void monitorRoutes(RouteMonitor monitor) {
+        thread.execute(() -> protocol.monitorRoutes(monitor, thread));
     }
 
     /** Passes this node's shards to the other members without interrupting their pods. The node stays a member. */

@@ -31,7 +31,7 @@ public final class SimulatedCoordinator {
         this.view = ClusterView.createEmpty("cluster", policy);
     }
 
-    ClusterView getView() {
+    public ClusterView getView() {
         return view;
     }
 

@@ -5,12 +5,15 @@ import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One process: the real membership protocol and a simulated fetcher, on a clock with an arbitrary origin. */
 final class SimulatedNode implements TimeSource {
+    private static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
+
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final Member member;
@@ -22,6 +25,7 @@ final class SimulatedNode implements TimeSource {
     private int pauseCount;
     private int disconnectCount;
     private Duration packetDelay = Duration.ZERO;
+    private Duration wallClockSkew = Duration.ZERO;
     private boolean killed;
 
     SimulatedNode(SimulatedCluster cluster, JoinPlanner settings) {
@@ -48,7 +52,11 @@ final class SimulatedNode implements TimeSource {
 
     @Override
     public long getEpochMillis() {
-        throw new AssertionError("membership must not read the wall clock");
+        return START_TIME.plusNanos(simulation.getNanos()).plus(wallClockSkew).toEpochMilli();
+    }
+
+    void setWallClockSkew(Duration skew) {
+        wallClockSkew = skew;
     }
 
     Member getMember() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.fetch.FetchPolicy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -49,6 +50,16 @@ class ZnodeCodecTest {
                 """.getBytes(UTF_8);
 
         assertThat(ZnodeCodec.decodeHeartbeat(znode).late()).isFalse();
+    }
+
+    @Test
+    void heartbeatOfVersion020ReportsNoClockAndNoRouteFailure() throws IOException {
+        byte[] znode = """
+                {"layoutVersion": -1, "acknowledgedLayoutVersion": -1, "unreachableIds": [], "late": false,
+                 "roundTripMillis": 0, "idle": false}
+                """.getBytes(UTF_8);
+
+        assertThat(ZnodeCodec.decodeHeartbeat(znode)).isEqualTo(Heartbeat.INITIAL);
     }
 
     /** ZooKeeper refuses a znode above 1 MiB, after which no member could be added or removed. */

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ClientResources {
     final TlsContexts tlsContexts;
     final BodyBudget bodyBudget;
+    final ConnectionHistory connectionHistory = new ConnectionHistory();
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<PodHttpClient, PoolBacklog> backlogsByClient = new ConcurrentHashMap<>();

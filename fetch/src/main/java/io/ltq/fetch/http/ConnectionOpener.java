@@ -197,6 +197,7 @@ final class ConnectionOpener {
                 pacer.recordConnectTime(nowNanos - startNanos);
                 evidence.recordRoundTrip(startNanos, nowNanos);
                 lastEstablishedNanos = nowNanos;
+                client.resources.connectionHistory.recordConnection(pool.rules.origin());
                 recordProgress(0, nowNanos);
                 pool.addConnection(connection);
             } else {
@@ -215,6 +216,9 @@ final class ConnectionOpener {
 
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
+            if (!(error instanceof Connector.BlockedAddressException)) {
+                client.resources.connectionHistory.recordFailure(pool.rules.origin());
+            }
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException

@@ -128,6 +128,7 @@ final class SimulatedNode {
                 workers);
         directory = new QueryDirectory(access, localQueries, launcher, workers);
         startPartitionDetector();
+        membership.monitorRoutes(podFetcher.getRouteMonitor());
         membership.joinCluster(podFetcher::stopUnauthorizedSends);
     }
 

@@ -1,5 +1,8 @@
 package io.ltq.cluster.membership.view;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -11,6 +14,9 @@ import java.util.Set;
  * @param late whether the member's last answered renewal took too long to keep a lease without interruption
  * @param roundTripMillis the median duration of the member's recent renewals
  * @param idle whether no server can hold an unread request that the member, or a former owner whom only it remembers, has sent
+ * @param epochMillis the member's wall clock, or 0 if unknown
+ * @param unreachableOrigins the origins to which the member's last probe could not connect, while no other origin responded
+ * @param unroutedIds the registrations to one of whose {@code unreachableOrigins} the member could connect
  */
 public record Heartbeat(
         int layoutVersion,
@@ -18,12 +24,30 @@ public record Heartbeat(
         Set<Integer> unreachableIds,
         boolean late,
         int roundTripMillis,
-        boolean idle) {
+        boolean idle,
+        long epochMillis,
+        List<String> unreachableOrigins,
+        Set<Integer> unroutedIds) {
     /** The heartbeat of a member that has never held a lease. */
-    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0, false);
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0, false, 0, List.of(), Set.of());
+
+    /** The coordinators keep the heartbeats of version 0.2.0, which lack the collections, across an upgrade. */
+    public Heartbeat {
+        unreachableOrigins = requireNonNullElse(unreachableOrigins, List.of());
+        unroutedIds = requireNonNullElse(unroutedIds, Set.of());
+    }
 
     /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
     public Heartbeat withUnknownLayout() {
-        return new Heartbeat(Integer.MAX_VALUE, acknowledgedLayoutVersion, unreachableIds, late, roundTripMillis, idle);
+        return new Heartbeat(
+                Integer.MAX_VALUE,
+                acknowledgedLayoutVersion,
+                unreachableIds,
+                late,
+                roundTripMillis,
+                idle,
+                epochMillis,
+                unreachableOrigins,
+                unroutedIds);
     }
 }

@@ -1,0 +1,118 @@
+package io.ltq.system.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Outcome;
+import io.ltq.cluster.membership.Simulation;
+import io.ltq.fetch.FetchPolicy;
+import io.ltq.system.simulation.os.Host;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that reach their peers and the coordinator, but cannot connect to pod servers. */
+@EnabledIf(
+        value = "io.ltq.fetch.Transports#isEpoll",
+        disabledReason = "the simulated sockets report Linux's error numbers")
+class RouteHandoverTest {
+    private final Simulation simulation = new Simulation(0);
+    private final List<String> addresses = SimulatedCluster.listServerAddresses(2);
+    private final List<String> origins =
+            addresses.stream().map(address -> "http://" + address).toList();
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            simulation,
+            () -> 3,
+            new FetchPolicy(
+                    origins.stream().map(origin -> origin + "/*/").toList(), origins, List.of(), List.of(), true));
+    private final Host firstHost = cluster.nodeHosts.get(0);
+    private int queryCount;
+
+    @BeforeEach
+    void startCluster() {
+        for (String address : addresses) {
+            cluster.servers.add(new PodServer(
+                    simulation,
+                    cluster.network.addHost(address, Duration.ZERO),
+                    (request, call) -> call.sendResponse(
+                            PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]), Duration.ofMillis(10)),
+                    false));
+        }
+        cluster.startNodes();
+        simulation.runFor(ofSeconds(15));
+    }
+
+    @Test
+    void nodeWithoutRouteHandsOverItsPodsUntilTheRouteReturns() {
+        runQueries(origins, 5);
+        cluster.network.dropPackets(
+                path -> path.source().equals(firstHost)
+                        && addresses.contains(path.target().getAddress()),
+                ofSeconds(70));
+        runQueries(origins, 40);
+
+        assertThat(countShards(firstHost)).isZero();
+        assertThat(runQueries(origins, 20))
+                .allSatisfy(query ->
+                        assertThat(query.manifest).singleElement().matches(entry -> entry.outcome() == Outcome.ABSENT));
+
+        simulation.runFor(ofSeconds(30));
+        assertThat(countShards(firstHost)).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverThatIsDownCausesNoHandover(boolean refusesConnections) {
+        int layoutVersion = getLayoutVersion();
+        PodServer server = cluster.servers.get(0);
+        if (refusesConnections) {
+            server.getProcess().kill();
+            simulation.schedule(ofSeconds(40), server::restartProcess);
+        } else {
+            cluster.network.dropPackets(path -> path.target().equals(server.host), ofSeconds(40));
+        }
+        runQueries(origins.subList(0, 1), 60);
+
+        assertThat(getLayoutVersion()).isEqualTo(layoutVersion);
+    }
+
+    @Test
+    void nodeThatOneServerBlocksKeepsItsPods() {
+        int layoutVersion = getLayoutVersion();
+        runQueries(origins.subList(1, 2), 10);
+        cluster.network.dropPackets(
+                path -> path.source().equals(firstHost) && path.target().equals(cluster.servers.get(0).host),
+                ofSeconds(60));
+        runQueries(origins.subList(0, 1), 50);
+
+        assertThat(getLayoutVersion()).isEqualTo(layoutVersion);
+    }
+
+    /** Submits four queries per second, each for another pod, and waits one more second. */
+    private List<FeedRecord> runQueries(List<String> seedOrigins, int seconds) {
+        List<FeedRecord> queries = new ArrayList<>();
+        for (int index = 0; index < 4 * seconds; index++) {
+            String seedUrl = seedOrigins.get(index % seedOrigins.size()) + "/" + ++queryCount + "/profile";
+            FeedRecord query = new FeedRecord(FeedQuery.UNORDERED, seedUrl, null, simulation.getNanos());
+            queries.add(query);
+            new SimulatedClient(cluster, query, ofSeconds(2)).submitQuery();
+            simulation.runFor(Duration.ofMillis(250));
+        }
+        simulation.runFor(ofSeconds(1));
+        return queries;
+    }
+
+    private long countShards(Host host) {
+        return cluster.getNode(host.getAddress()).membership.countOwnShards();
+    }
+
+    private int getLayoutVersion() {
+        return cluster.coordinator.getView().layout().version();
+    }
+}
