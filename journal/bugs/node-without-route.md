@@ -7,9 +7,9 @@
   every 2 s and without a request. If both fail, it names them in its heartbeat, and the members that read it probe them too. Four
   more failures while another member succeeds make it hand over its pods (`RouteFailureDetector`). It keeps probing, and returns
   when it connects or the others no longer do. A server that is down fails for all, so it moves nothing.
-- **Failed attempt:** an earlier detector handed over during the route changes of `ClusterSimulationTest`. At seed 6, requests still
-  in flight on the bad route arrived after the new owner's, and a pod got 11 in a second. The present one waits for at least 8 s
-  without any response or connection, which is well beyond the arrival bound.
+- **Failed attempt:** an earlier detector was withdrawn because seed 6 of the route changes in `ClusterSimulationTest` gave a pod 11
+  requests in a second. This one did the same, although it waits for longer than those faults last: the change of timing exposed
+  [a bug of every handover](retransmission-after-handover.md).
 - **Cost:** while a node has no other traffic, it and up to three others each open a connection every 2 s to a server that is down,
   until about 10 s after the last failed request.
 - **What remains:** until the handover, the node's pods are listed as failed. A node that reaches some servers but not others keeps

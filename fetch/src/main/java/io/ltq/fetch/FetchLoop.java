@@ -146,6 +146,7 @@ final class FetchLoop implements SchedulerHost {
                 () -> {
                     clock.updateTime();
                     client.resetUnauthorizedConnections();
+                    client.stopUnauthorizedRetransmissions();
                 },
                 eventLoop);
     }

@@ -147,6 +147,21 @@ public final class PodHttpClient implements AutoCloseable {
         }
     }
 
+    /**
+     * Resets the HTTP/1.1 connections whose request has lost its authority and is unacknowledged. A retransmission over a slow
+     * route could arrive after the arrival bound. An HTTP/2 connection carries other pods' requests too, and checks its own.
+     */
+    public void stopUnauthorizedRetransmissions() {
+        for (Connection connection : List.copyOf(connections)) {
+            if (connection instanceof Http1Connection && connection.hasUnauthorizedRequest()) {
+                TcpState state = connection.readTcpState();
+                if (state != null && !state.acknowledged()) {
+                    connection.closeConnection(Failure.AUTHORITY_LOST);
+                }
+            }
+        }
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -41,6 +41,7 @@ class RouteFaultTest {
     private final List<CompletableFuture<FetchResult>> results = new ArrayList<>();
     private final List<String> arrivedPaths = new ArrayList<>();
     private boolean cutOff;
+    private PermitGrant grant = PermitGrant.ALL;
 
     @Test
     void connectsAlthoughThePrefaceIsUnacknowledgedBeyondTheRetransmissionBound() {
@@ -82,6 +83,23 @@ class RouteFaultTest {
 
         process.pauseFor(ofSeconds(20));
         simulation.runFor(ofSeconds(15));
+
+        assertThat(arrivedPaths).containsExactly("/pod/first");
+    }
+
+    @Test
+    void retransmitsNoRequestAfterItsPodWasHandedOver() {
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(400));
+        network.dropPackets(path -> path.source().equals(nodeHost), ofSeconds(1));
+        delayPackets(ofMillis(2800));
+        requestDocument(fetcher, "second");
+        simulation.runFor(ofMillis(100));
+
+        grant = PermitGrant.NONE;
+        fetcher.stopUnauthorizedSends();
+        simulation.runFor(ofSeconds(10));
 
         assertThat(arrivedPaths).containsExactly("/pod/first");
     }
@@ -143,7 +161,7 @@ class RouteFaultTest {
         SendAuthority authority = new SendAuthority() {
             @Override
             public PermitGrant getPermitGrant(int shard, long nowNanos) {
-                return EXCLUSIVE.getPermitGrant(shard, nowNanos);
+                return grant;
             }
 
             @Override
