@@ -80,6 +80,7 @@ final class FetchLoop implements SchedulerHost {
             SendAuthority authority,
             CacheBudget cacheBudget,
             SharedPauses pauses,
+            SharedStorageRoots roots,
             TimeSource timeSource) {}
 
     FetchLoop(int loopIndex, EventLoop eventLoop, Connector connector, SharedParts shared) {
@@ -100,6 +101,7 @@ final class FetchLoop implements SchedulerHost {
                 shared.authority(),
                 shared.cacheBudget(),
                 sharedPauses,
+                shared.roots(),
                 clock,
                 counters,
                 shared.config().hedgeDelay());

@@ -38,6 +38,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final ClientResources resources;
     private final CacheBudget cacheBudget;
     private final SharedPauses sharedPauses;
+    private final SharedStorageRoots sharedRoots = new SharedStorageRoots();
     private final CredentialRegistry credentials;
     private final DocumentFetcher queryFetcher;
     private final RouteMonitor routeMonitor;
@@ -72,8 +73,8 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         resources = new ClientResources(config);
         cacheBudget = new CacheBudget(config.cacheBytes(), loopCount);
         sharedPauses = new SharedPauses(timeSource);
-        FetchLoop.SharedParts shared =
-                new FetchLoop.SharedParts(config, router, authority, cacheBudget, sharedPauses, timeSource);
+        FetchLoop.SharedParts shared = new FetchLoop.SharedParts(
+                config, router, authority, cacheBudget, sharedPauses, sharedRoots, timeSource);
         List<Connector> connectors = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             EventLoop eventLoop = (EventLoop) executor;
@@ -117,6 +118,10 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
 
     public RouteMonitor getRouteMonitor() {
         return routeMonitor;
+    }
+
+    public SharedStorageRoots getSharedRoots() {
+        return sharedRoots;
     }
 
     public SharedPauses getSharedPauses() {

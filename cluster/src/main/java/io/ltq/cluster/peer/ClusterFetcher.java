@@ -130,7 +130,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 new RequestSender(connection, context, router, bodyDownloader),
                 bodyDownloader,
                 new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget),
-                new PauseRelay(connection, localFetcher.getSharedPauses()));
+                new PauseRelay(connection, localFetcher.getSharedPauses()),
+                new StorageRootRelay(connection, localFetcher.getSharedRoots()));
     }
 
     private @Nullable RequestSender findSender(Member member) {

@@ -6,7 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
 /** Dispatches one connection's frames to this node's two roles on it, executor and owner. */
-record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, RequestServer server, PauseRelay pauseRelay)
+record FetchEndpoint(
+        RequestSender sender,
+        BodyDownloader bodyDownloader,
+        RequestServer server,
+        PauseRelay pauseRelay,
+        StorageRootRelay rootRelay)
         implements PeerHandler {
     @Override
     public void onFrame(byte type, ByteBuf input) {
@@ -28,6 +33,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
             case Frames.OCCUPANCY -> sender.readOccupancy(input);
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             case Frames.POD_PAUSE -> pauseRelay.readPause(input);
+            case Frames.STORAGE_ROOT -> rootRelay.readRoot(input);
             default -> throw new CorruptedFrameException("unknown frame type " + type);
         }
     }
@@ -51,6 +57,7 @@ record FetchEndpoint(RequestSender sender, BodyDownloader bodyDownloader, Reques
         server.releaseExpiredReservations();
         sender.recordFaultDelays();
         pauseRelay.sendNewPauses();
+        rootRelay.sendNewRoots();
     }
 
     @Override

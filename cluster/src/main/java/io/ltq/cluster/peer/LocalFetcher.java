@@ -5,6 +5,7 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import java.util.function.IntConsumer;
 
 /** Fetches from the pods that this node owns. Thread-safe. */
@@ -17,6 +18,8 @@ public interface LocalFetcher {
 
     /** Returns how many of the open requests wait for this node's CPU rather than for their pod. */
     long getBacklogCount();
+
+    SharedStorageRoots getSharedRoots();
 
     SharedPauses getSharedPauses();
 
@@ -35,6 +38,11 @@ public interface LocalFetcher {
             @Override
             public long getBacklogCount() {
                 return podFetcher.getBacklogCount();
+            }
+
+            @Override
+            public SharedStorageRoots getSharedRoots() {
+                return podFetcher.getSharedRoots();
             }
 
             @Override

@@ -10,6 +10,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -34,6 +35,7 @@ final class ScriptedFetcher implements LocalFetcher {
     final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
+    final SharedStorageRoots sharedRoots = new SharedStorageRoots();
     final SharedPauses sharedPauses = new SharedPauses(TimeSource.SYSTEM);
     volatile long faultDelayNanos;
     volatile boolean poolDelayed;
@@ -55,6 +57,11 @@ final class ScriptedFetcher implements LocalFetcher {
     @Override
     public long getBacklogCount() {
         return backlogCount;
+    }
+
+    @Override
+    public SharedStorageRoots getSharedRoots() {
+        return sharedRoots;
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.ltq.fetch.PodLoad;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.credential.AccessToken;
@@ -54,6 +55,7 @@ public final class PodScheduler {
             SendAuthority authority,
             CacheBudget cacheBudget,
             SharedPauses sharedPauses,
+            SharedStorageRoots sharedRoots,
             RunningClock clock,
             FetchCounters counters,
             Duration hedgeDelay) {
@@ -67,7 +69,7 @@ public final class PodScheduler {
         refresher = new CacheRefresher(host, clock, counters, demand);
         coalescer =
                 new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache, cacheBudget.getCacheCount());
-        discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses);
+        discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);
         pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
         renewals = new TokenRenewals(clock, outcomes);

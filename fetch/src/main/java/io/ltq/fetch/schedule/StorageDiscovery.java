@@ -7,6 +7,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.http.ResponseHead;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -40,26 +41,32 @@ final class StorageDiscovery {
     private final PodTable pods;
     private final WaiterOutcomes outcomes;
     private final SharedPauses sharedPauses;
+    private final SharedStorageRoots sharedRoots;
     /** Pod keys, least recently used first. */
     private final ObjectLinkedOpenHashSet<String> roots = new ObjectLinkedOpenHashSet<>();
 
     StorageDiscovery(
-            SchedulerHost host, RunningClock clock, PodTable pods, WaiterOutcomes outcomes, SharedPauses sharedPauses) {
+            SchedulerHost host,
+            RunningClock clock,
+            PodTable pods,
+            WaiterOutcomes outcomes,
+            SharedPauses sharedPauses,
+            SharedStorageRoots sharedRoots) {
         this.host = host;
         this.clock = clock;
         this.pods = pods;
         this.outcomes = outcomes;
         this.sharedPauses = sharedPauses;
+        this.sharedRoots = sharedRoots;
     }
 
     /** Returns the pod of a URL that matches no pod pattern. */
     Pod getOrCreatePod(DocumentUrl url, PodLocation location) {
         String root = findRoot(url);
-        Pod pod = pods.getOrCreatePod(root == null ? location.podKey() : root, location);
-        if (root == null && pod.undiscovered == null) {
-            pod.undiscovered = new UndiscoveredOrigin();
+        if (root == null) {
+            root = adoptSharedRoot(url, location);
         }
-        return pod;
+        return root == null ? getOrCreateOriginPod(location) : pods.getOrCreatePod(root, location);
     }
 
     /** Returns whether the root of {@code request} was discovered after it had been queued for its origin. */
@@ -99,6 +106,14 @@ final class StorageDiscovery {
         }
     }
 
+    private Pod getOrCreateOriginPod(PodLocation location) {
+        Pod pod = pods.getOrCreatePod(location.podKey(), location);
+        if (pod.undiscovered == null) {
+            pod.undiscovered = new UndiscoveredOrigin();
+        }
+        return pod;
+    }
+
     private static boolean isUndiscovered(PodRequest request) {
         return request.pod.undiscovered != null && !request.location.matchedPattern();
     }
@@ -132,12 +147,29 @@ final class StorageDiscovery {
             return;
         }
         String key = rootKeys.get(0);
-        Pod originPod = getOrCreatePod(request.url, request.location);
+        sharedRoots.addOwnRoot(key);
+        splitPod(key, request.location);
+    }
+
+    /** Returns the root of {@code url} that another owner has discovered, if any, and makes it one of {@link #roots}. */
+    private @Nullable String adoptSharedRoot(DocumentUrl url, PodLocation location) {
+        for (String prefix : listPrefixKeys(url)) {
+            if (sharedRoots.containsRoot(prefix)) {
+                splitPod(prefix, location);
+                return prefix;
+            }
+        }
+        return null;
+    }
+
+    /** Gives the root {@code key} its own limiter, which counts the recent requests that it made under its origin's. */
+    private void splitPod(String key, PodLocation location) {
+        Pod originPod = getOrCreateOriginPod(location);
         roots.add(key);
         if (roots.size() > MAX_ROOT_COUNT) {
             roots.removeFirst();
         }
-        Pod pod = pods.getOrCreatePod(key, request.location);
+        Pod pod = pods.getOrCreatePod(key, location);
         PauseKeeper.inheritPauses(pod, originPod);
         UndiscoveredOrigin undiscovered = requireNonNull(originPod.undiscovered);
         undiscovered.probedUrls.clear();

@@ -7,6 +7,7 @@ import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
@@ -49,7 +50,15 @@ final class ModelOwner implements SchedulerHost {
         this.locator = locator;
         events = new EventQueue(time);
         clock = new RunningClock(time);
-        scheduler = new PodScheduler(this, AUTHORITY, cache, new SharedPauses(time), clock, counters, Duration.ZERO);
+        scheduler = new PodScheduler(
+                this,
+                AUTHORITY,
+                cache,
+                new SharedPauses(time),
+                new SharedStorageRoots(),
+                clock,
+                counters,
+                Duration.ZERO);
     }
 
     void runTick() {

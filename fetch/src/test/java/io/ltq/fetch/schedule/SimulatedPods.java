@@ -18,6 +18,7 @@ import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.http.Body;
@@ -91,6 +92,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
 
     final FetchCounters counters = new FetchCounters();
     final SharedPauses sharedPauses = new SharedPauses(this);
+    final SharedStorageRoots sharedRoots = new SharedStorageRoots();
     final PodScheduler scheduler;
     Function<Arrival, Reply> responder = arrival -> Reply.of(200, 100);
     PodLocator locator = createLocator(List.of(ORIGIN + "/*/"), List.of(ORIGIN));
@@ -137,7 +139,14 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             }
         };
         scheduler = new PodScheduler(
-                this, authority, new CacheBudget(50_000_000, 1), sharedPauses, clock, counters, hedgeDelay);
+                this,
+                authority,
+                new CacheBudget(50_000_000, 1),
+                sharedPauses,
+                sharedRoots,
+                clock,
+                counters,
+                hedgeDelay);
     }
 
     static PodLocator createLocator(List<String> podPatterns, List<String> bearerOrigins) {

@@ -108,6 +108,42 @@ class StorageDiscoveryTest {
         assertThat(pods.arrivals).hasSize(2);
     }
 
+    @Test
+    void nextOwnerKeepsRoots() {
+        SimulatedPods nextOwner = new SimulatedPods(2, Duration.ZERO);
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        nextOwner.locator = pods.locator;
+        pods.responder = arrival ->
+                Reply.of(200, 50, "link", createDescriptionLink(arrival.path().replace("card", ".well-known/solid")));
+        List<String> paths =
+                IntStream.range(0, 50).mapToObj("/user%d/card"::formatted).toList();
+        pods.requestDocuments("alice", paths);
+        pods.runFor(10_000);
+
+        pods.sharedRoots.createCursor().exportRoots(paths.size(), nextOwner.sharedRoots::addPeerRoot);
+        List<Demand> demands = nextOwner.requestDocuments("alice", paths);
+        nextOwner.runFor(500);
+
+        assertThat(demands).allMatch(Demand::isRead);
+    }
+
+    @Test
+    void keepsLimitOfPodWhoseRootArrivesFromPeerDuringItsRequests() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        List<Demand> earlier = pods.requestDocuments("alice", "/a/earlier", 15);
+        pods.runFor(200);
+
+        pods.sharedRoots.addPeerRoot(SimulatedPods.ORIGIN + "/a");
+        List<Demand> later = pods.requestDocuments("alice", "/a/later", 15);
+        pods.requestDocuments("alice", "/b/", 30);
+        pods.runFor(8000);
+
+        assertThat(earlier).allMatch(Demand::isRead);
+        assertThat(later).allMatch(Demand::isRead);
+        assertThat(pods.getPeakArrivalCount("/")).isGreaterThan(10);
+        assertThat(pods.getPeakArrivalCount("/a/")).isEqualTo(10);
+    }
+
     private void assertPodsHaveSeparateLimits() {
         readThreePods();
         assertThat(pods.getPeakArrivalCount("/")).isGreaterThan(20);

@@ -17,6 +17,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 
@@ -76,6 +77,11 @@ public final class ReplayingFetcher implements LocalFetcher {
     @Override
     public long getBacklogCount() {
         return delegate.getBacklogCount();
+    }
+
+    @Override
+    public SharedStorageRoots getSharedRoots() {
+        return delegate.getSharedRoots();
     }
 
     @Override

@@ -81,6 +81,9 @@ public final class Frames {
     /** Both directions: a pause that a pod has asked for. */
     public static final byte POD_PAUSE = 50;
 
+    /** Both directions: the pod key of a discovered storage root. */
+    public static final byte STORAGE_ROOT = 51;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */
