@@ -54,8 +54,8 @@ All of 60 such seeds now pass. A busy origin supplies the response within tens o
 read since the change, a pod has three permits until 1.5 s after the first response. That applies for two minutes, and would have slowed the first
 queries of every new cluster, so a node that has used no permit for two minutes says so in its heartbeat and is not counted.
 
-Each successor takes the same three standby permits, so a second change of owner during one pause can still add three requests. The checker allows
-exactly that.
+Each successor takes the same three standby permits, so a second change of owner during one pause can still add three requests. That was
+[fixed later](bugs/paused-server-owner-changes.md).
 
 ## Limits
 

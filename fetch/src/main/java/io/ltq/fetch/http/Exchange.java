@@ -66,6 +66,9 @@ public interface Exchange {
     /** Returns whether this is the retry of a request that failed with {@link Failure.Kind#HTTP_1_REQUIRED}. */
     boolean requiresHttp1();
 
+    /** Returns whether the server may not have read the requests that the pod's former owner has sent. */
+    boolean followsFormerOwner();
+
     /** Returns whether a query still waits for the response. */
     boolean isNeeded();
 

@@ -33,6 +33,11 @@ final class OriginEvidence extends Evidence {
         return nowNanos < respondingUntilNanos;
     }
 
+    /** Returns whether the last response began less than {@code maxAgeNanos} ago, which is at most the silence. */
+    boolean hasResponseWithin(long maxAgeNanos, long nowNanos) {
+        return isResponding(nowNanos + SILENCE_NANOS - maxAgeNanos);
+    }
+
     /** Records that TCP gave up on a connection. Returns whether the path is congested rather than broken: the origin still sends. */
     boolean recordPathFailure(long nowNanos) {
         lastPathFailureNanos = nowNanos;

@@ -60,6 +60,8 @@ public final class PodHttpClient implements AutoCloseable {
     /** Separate from the pools, which are removed with their last connection. */
     private final Map<OriginRules, UnreadRequests> unreadRequests = new LinkedHashMap<>();
 
+    private final Map<OriginRules, HeldExchanges> heldExchanges = new LinkedHashMap<>();
+
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
     private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
     /** Pools that need a connection and may not open it yet, or that are unused and may not be removed yet. */
@@ -96,6 +98,23 @@ public final class PodHttpClient implements AutoCloseable {
     }
 
     public void submitExchange(Exchange exchange) {
+        OriginRules rules = exchange.getRules();
+        if (exchange.followsFormerOwner() && (heldExchanges.containsKey(rules) || !hasRecentResponse(rules))) {
+            heldExchanges
+                    .computeIfAbsent(rules, key -> new HeldExchanges(this, key))
+                    .addExchange(exchange);
+        } else {
+            addToPool(exchange);
+        }
+    }
+
+    /** A former owner's last write precedes such a response, because its successor's permits follow that write by longer. */
+    boolean hasRecentResponse(OriginRules rules) {
+        OriginPool pool = pools.get(rules);
+        return pool != null && pool.evidence.hasResponseWithin(SendAuthority.FORWARDING_BOUND_NANOS, clock.getNanos());
+    }
+
+    void addToPool(Exchange exchange) {
         Map<OriginRules, OriginPool> poolsByRules = getPools(exchange.requiresHttp1());
         OriginPool pool = poolsByRules.get(exchange.getRules());
         if (pool == null) {
@@ -167,6 +186,7 @@ public final class PodHttpClient implements AutoCloseable {
         closed = true;
         List.copyOf(connections).forEach(connection -> connection.closeConnection(Failure.AUTHORITY_LOST));
         unreadRequests.values().forEach(requests -> requests.probe.cancelProbe());
+        heldExchanges.values().forEach(HeldExchanges::cancelProbe);
         connector.close();
     }
 
@@ -270,6 +290,11 @@ public final class PodHttpClient implements AutoCloseable {
             for (UnreadRequests requests : List.copyOf(unreadRequests.values())) {
                 if (!requests.reviewEntries(clock.getNanos())) {
                     unreadRequests.remove(requests.rules);
+                }
+            }
+            for (HeldExchanges held : List.copyOf(heldExchanges.values())) {
+                if (!held.reviewExchanges(clock.getNanos())) {
+                    heldExchanges.remove(held.rules);
                 }
             }
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());

@@ -31,6 +31,8 @@ final class ReadProbe extends Evidence {
     /** Whether a probe has connected since the last success. Connecting again is no progress. */
     private boolean connected;
 
+    private boolean connectError;
+
     ReadProbe(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
@@ -52,6 +54,11 @@ final class ReadProbe extends Evidence {
 
     void cancelProbe() {
         outcome.complete(false);
+    }
+
+    /** Returns whether DNS, TCP or TLS has reported an error for a probe that was not cancelled. */
+    boolean hasConnectError() {
+        return connectError;
     }
 
     /** Returns for how long probes have made no progress, less the tolerated transit time. */
@@ -84,6 +91,7 @@ final class ReadProbe extends Evidence {
         });
         opening.whenComplete((channel, error) -> {
             if (error != null) {
+                connectError |= !current.isDone();
                 current.complete(isRefusal(error));
             } else if (channel.pipeline().get(SslHandler.class) != null) {
                 current.complete(true);

@@ -36,14 +36,20 @@ final class PermitSource {
     PermitGrant getGrant(PodLocation location) {
         long nowNanos = clock.getMonotonicNanos();
         PermitGrant grant = authority.getPermitGrant(location.shard(), nowNanos);
-        if (grant.permitCount() == 0 || !authority.hasFormerOwners(nowNanos)) {
-            return grant;
+        int unreadCount = grant.permitCount() == 0 ? 0 : countUnreadRequests(location);
+        // Without standby permits, no request would otherwise obtain the response that ends the wait.
+        return unreadCount == 0 ? grant : grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
+    }
+
+    /** Returns how many requests of a former owner to the pod at {@code location} may still count. */
+    int countUnreadRequests(PodLocation location) {
+        long nowNanos = clock.getMonotonicNanos();
+        if (!authority.hasFormerOwners(nowNanos)) {
+            return 0;
         }
         ServerReads reads = readsByOrigin.get(location.rules().origin());
         long readUntilNanos = reads == null ? nowNanos - MAX_SERVER_PAUSE_NANOS : reads.getReadUntilNanos(nowNanos);
-        int unreadCount = authority.countFormerRequests(location.shard(), readUntilNanos);
-        // Without standby permits, no request would otherwise obtain the response that ends the wait.
-        return grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
+        return authority.countFormerRequests(location.shard(), readUntilNanos);
     }
 
     void recordResponse(PodRequest request) {

@@ -99,6 +99,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public boolean followsFormerOwner() {
+        return handlers.permits().countUnreadRequests(request.location) > 0;
+    }
+
+    @Override
     public boolean isNeeded() {
         return request.isNeeded();
     }

@@ -11,7 +11,6 @@ import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reason;
-import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,19 +59,11 @@ final class PromiseChecker {
                 first++;
             }
             List<PodRecord.Arrival> window = arrivals.subList(first, last + 1);
-            if (window.size() > getArrivalLimit(window)) {
+            if (window.size() > SendAuthority.POD_PERMIT_COUNT) {
                 violations.add("pod limit: " + world.getProfileUrl(pod) + " " + window);
                 return;
             }
         }
-    }
-
-    /** Each change of owner after the first during one pause of a server may add the standby permits. */
-    private static long getArrivalLimit(List<PodRecord.Arrival> window) {
-        long senderCount =
-                window.stream().map(PodRecord.Arrival::senderAddress).distinct().count();
-        long laterChangeCount = window.get(0).buffered() ? Math.max(0, senderCount - 2) : 0;
-        return SendAuthority.POD_PERMIT_COUNT + laterChangeCount * MembershipConfig.DEFAULT.standbyPermitCount();
     }
 
     private void checkStream(FeedRecord query, QueryEvent.End end) {
