@@ -70,6 +70,7 @@ final class QueryPipeline {
     private final ManifestWriter manifest;
     private final EvaluationDeadline evaluationDeadline;
     private final EvaluationDeadline guardDeadline;
+    private final boolean hasPinnedDocuments;
     private final long maxMemoryBytes;
     /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
     private final boolean isLogOutdated;
@@ -95,6 +96,7 @@ final class QueryPipeline {
         evaluator =
                 query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
         isLogOutdated = logged.isOutdated();
+        hasPinnedDocuments = !logged.pinnedDocuments().isEmpty();
         long initialBytes = evaluator.getRetainedBytes();
         logged.rows().forEach(row -> requireLoggedRows(evaluator.restoreRow(row.terms(), row.sortKey()) == row.rank()));
         restorationBytes = evaluator.getRetainedBytes() - initialBytes;
@@ -156,7 +158,9 @@ final class QueryPipeline {
     }
 
     /** Sends the requests and rows of the preceding rounds as batches, and returns whether another slice has work. */
-    boolean finishSlice(boolean isCancelled) {
+    boolean finishSlice(boolean isCancelRequested) {
+        // An earlier executor has done the work of a restoration, and the rows that it sent need their manifest.
+        boolean isCancelled = isCancelRequested && !(phase == Phase.RESTORING && hasPinnedDocuments);
         if (hasEvaluatorWork) {
             evaluationDeadline.checkDeadline(isCancelled, evaluator.getStepCount(), traversal.getStepCount());
         }
@@ -173,7 +177,7 @@ final class QueryPipeline {
         if (phase == Phase.RESTORING && !hasWork()) {
             startTraversal();
         }
-        boolean hasUnsentRequests = phase == Phase.TRAVERSING && controlTraversal(isCancelled);
+        boolean hasUnsentRequests = phase == Phase.TRAVERSING && controlTraversal(isCancelRequested);
         if (phase == Phase.TRAVERSING
                 && context.committer().areRequiredDocumentsDurable()
                 && previews.updatePreview(!hasEvaluatorWork)) {

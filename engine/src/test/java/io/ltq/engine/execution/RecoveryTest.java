@@ -1,6 +1,7 @@
 package io.ltq.engine.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.engine.rdf.IndexedDocument;
@@ -17,6 +19,7 @@ import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchResult;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,24 @@ class RecoveryTest {
         web.putTurtle("fast", "<fast> :name 'Fast' .");
         web.putTurtle("slow", "<slow> :name 'Slow' .");
         web.setDelayMillis(path -> path.equals("slow") ? 9_500 : 10);
+    }
+
+    @Test
+    void cancelsInterruptedQueryAfterRepeatingItsLongEvaluation() {
+        web.putTurtle(
+                "fast",
+                IntStream.range(0, 2_500)
+                        .mapToObj(index -> "<p" + index + "> :time " + index + " .")
+                        .collect(joining()));
+        SimulatedLog log = interruptQuery(
+                Simulation.createRequest("SELECT ?a { ?a :time ?x . ?b :time ?y FILTER(?y - ?x = 2499) }")
+                        .setSeeds(List.of(SimulatedWeb.ORIGIN + "me"))
+                        .setReachability(Reachability.ofPath(":follows")));
+
+        QueryHandle query = simulation.awaitResult(engine.cancelInterruptedQuery(log.getRecords(), log));
+        simulation.awaitResult(query.getStopFuture());
+
+        assertThat(query.getTerminalEvent()).isInstanceOf(QueryEvent.End.class);
     }
 
     @Test
