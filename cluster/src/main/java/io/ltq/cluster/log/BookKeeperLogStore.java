@@ -133,6 +133,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
 
         executors.repeatTask("bookie", BookieSupervisor.INTERVAL, bookie::superviseBookie);
         executors.repeatTask("registration", BookieSupervisor.INTERVAL, bookie::publishState);
+        executors.repeatTask("registry", BookieSupervisor.INTERVAL, registry::reloadRegistrations);
         executors.repeatTask("compaction", LedgerCatalog.POLL_INTERVAL, bookie::compactEntryLogs);
         executors.repeatTask("catch-up", ClusterTimes.RETRY_INTERVAL, catchUp::runComparisons);
         executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, () -> rotation.maintainLedgers(isMember()));

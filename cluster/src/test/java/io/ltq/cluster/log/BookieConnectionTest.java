@@ -6,19 +6,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.log.bookie.DiskSpace;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.cluster.log.metadata.Registration;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Set;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.versioning.LongVersion;
+import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BookieConnectionTest extends LogClusterTestBase {
+    @Test
+    void findsRegistrationThatWasReplacedWhileTheCoordinatorWasUnreachable() throws Exception {
+        Registration crashed = new Registration("a", 1, "disk", LogCluster.HOST, 1, Registration.State.WRITABLE);
+        Registration restarted = new Registration("a", 2, "disk", LogCluster.HOST, 1, Registration.State.WRITABLE);
+        try (CuratorFramework zooKeeper = new CoordinatorClients(cluster.getConnectString(), null).createCurator();
+                BookieRegistry observer = new BookieRegistry(new MetadataStore(zooKeeper), cluster.getMembers());
+                BookieRegistry node = new BookieRegistry(cluster.getMetadata(), cluster.getMembers())) {
+            node.registerNode(crashed);
+            waitUntil(() -> observer.getRegistrations().contains(crashed));
+
+            zooKeeper.getZookeeperClient().getZooKeeper().getTestable().closeSocket();
+            node.unregisterNode("a");
+            node.registerNode(restarted);
+
+            waitUntil(() -> {
+                observer.reloadRegistrations();
+                return observer.getRegistrations().equals(Set.of(restarted));
+            });
+        }
+    }
+
     @Test
     void replicatesOverMutualTlsAndRefusesOtherClients() throws IOException {
         ClusterCertificates certificates = ClusterCertificates.generate(directory.resolve("certificates"));

@@ -53,6 +53,10 @@ public final class LedgerRotation implements Closeable {
     private volatile @Nullable LedgerWriter current;
     private volatile CompletableFuture<Void> nextRotation = new CompletableFuture<>();
     private volatile boolean isClosed;
+    /** Whether a write has failed and no probe has succeeded since. Registered bookies need not be reachable. */
+    private volatile boolean hasWriteFailure;
+
+    private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
     private long segmentStartNanos;
     private long lastRenewalNanos;
     private Set<Registration> knownRegistrations = Set.of();
@@ -68,7 +72,7 @@ public final class LedgerRotation implements Closeable {
 
     public boolean isReady() {
         LedgerWriter writer = current;
-        return writer != null && writer.acceptsLogs() && client.canCreateLedger();
+        return writer != null && writer.acceptsLogs() && client.canCreateLedger() && !hasWriteFailure;
     }
 
     /** Returns a new log; the future is already complete unless a failed ledger is being replaced. */
@@ -104,6 +108,9 @@ public final class LedgerRotation implements Closeable {
         writers.forEach(this::removeIfDone);
         writers.forEach(LedgerWriter::confirmLastCommit);
         notifyRestartedBookies();
+        if (hasWriteFailure && probe.isDone()) {
+            Optional.ofNullable(current).flatMap(LedgerWriter::openLog).ifPresent(this::startProbe);
+        }
         if (isClosed || !isRotationDue(nowNanos)) {
             return;
         }
@@ -113,6 +120,11 @@ public final class LedgerRotation implements Closeable {
             // Without a successor the ledger must still expire, which may be what frees the disks for one.
             Optional.ofNullable(current).ifPresent(LedgerWriter::sealLedger);
         }
+    }
+
+    private void startProbe(SlotLog log) {
+        probe = log.appendRecord(new byte[1]).thenRun(() -> hasWriteFailure = false);
+        log.close();
     }
 
     /** A restarted bookie counts toward a recovery's quorum once it has received an entry; see {@code RestartGuard}. */
@@ -141,6 +153,9 @@ public final class LedgerRotation implements Closeable {
         if (failure != null && writers.remove(writer)) {
             LOG.warn("{}; its unfinished queries continue when their clients resume them", failure.getMessage());
             context.counters().failedLedgers().increment();
+            if (BKException.getExceptionCode(failure) != BKException.Code.LedgerFencedException) {
+                hasWriteFailure = true;
+            }
             unclosedLedgerIds.add(ledgerId);
         } else if (writer.isFinished() && writers.remove(writer)) {
             trackClose(ledgerId, writer.getHandle().closeAsync());

@@ -32,13 +32,20 @@ public final class BookieRegistry implements Closeable {
         cache.start();
     }
 
-    private synchronized void reloadRegistrations() {
+    /**
+     * Must also be called periodically. After a reconnection, the cache updates a node that was deleted and created
+     * again without an event, because both have version 0.
+     */
+    public synchronized void reloadRegistrations() {
+        Map<Registration, Long> previous = sessionIds;
         sessionIds = cache.stream()
                 .filter(node -> node.getStat().getEphemeralOwner() != 0)
                 .collect(Collectors.toUnmodifiableMap(
                         node -> Json.decodeValue(node.getData(), Registration.class),
                         node -> node.getStat().getEphemeralOwner()));
-        notifyListeners();
+        if (!sessionIds.equals(previous)) {
+            notifyListeners();
+        }
     }
 
     private synchronized void notifyListeners() {
