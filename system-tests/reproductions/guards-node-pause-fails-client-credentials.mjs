@@ -1,5 +1,6 @@
 // Promises P10 and P84: a fault inside the cluster never makes a working pod `failed`.
-// Trigger: each node in turn is paused for 6 s while the cluster waits for the issuer of client credentials.
+// Trigger: a node is paused for 6 s while the cluster waits for the issuer of client credentials: each other node once,
+// since any may own the issuer, and then the query's node three times.
 // The control has the same pause with a dpop credential, while the node waits for the pods.
 import * as h from './harness.mjs';
 import * as g from './guards-support.mjs';
@@ -20,14 +21,14 @@ await h.runScenario(async () => {
   await h.runQuery(node, g.createRequest(seeds, { podCredential: createCredential('warm-up') }));
 
   const violations = [];
-  for (let round = 0; round < 3; round++) {
+  for (const [round, pausedNode] of [...cluster.nodes.slice(1), node, node, node].entries()) {
     await h.sleep(6000);
     const podCredential = createCredential(`client-${round}`);
     const awaitedServer = h.IS_CONTROL ? pods : issuerServer;
     awaitedServer.arrivals.length = 0;
     const pendingResult = h.runQuery(node, g.createRequest(seeds, { podCredential }));
     await h.waitUntil(() => awaitedServer.arrivals.length > 0, 10_000, 'the first request');
-    await h.pauseMember(cluster.nodes[round], 6000);
+    await h.pauseMember(pausedNode, 6000);
     const result = await pendingResult;
     if (!result.end) continue;
     const manifest = await h.getManifest(node, result.id, { headers: { 'ltq-pod-credential': JSON.stringify(podCredential) } });
