@@ -13,8 +13,10 @@ memory limit was reached first.
 Fetching stops once a query of over 1,000 documents has used three quarters of its memory, if its pending documents would exceed the rest at
 the same size each. They are skipped with `max_documents`.
 
+With that alone, the script failed with `cpu_limit_exceeded` on a machine that was loaded threefold, so the rule covers CPU time too.
+
 ## Cost
 A query whose later documents are smaller than its earlier ones can be partial although it would just have fitted.
 
 ## Test
-`TraversalBudgetTest.endsAsPartialBeforeDocumentsExhaustMemory`.
+`TraversalBudgetTest.endsAsPartialBeforeDocumentsExhaustMemory` and `endsAsPartialBeforeDocumentsExhaustCpuTime`.

@@ -43,7 +43,7 @@ final class QueryPipeline {
     private static final String OUTDATED_LOG_HINT = "An earlier release started this query, and its log may lack links "
             + "that this release's rule follows. Submit the query again for a complete answer.";
 
-    /** Fewer documents do not predict the memory that the others need. */
+    /** Fewer documents do not predict what the others need. */
     private static final int MIN_PROJECTED_DOCUMENT_COUNT = 1_000;
 
     private enum Phase {
@@ -71,7 +71,7 @@ final class QueryPipeline {
     private final EvaluationDeadline evaluationDeadline;
     private final EvaluationDeadline guardDeadline;
     private final boolean hasPinnedDocuments;
-    private final long maxMemoryBytes;
+    private final EngineConfig config;
     /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
     private final boolean isLogOutdated;
 
@@ -90,7 +90,7 @@ final class QueryPipeline {
         delays = new DelayAccount(services.getTimeSource());
         context.state().publishDelays(delays);
         timings = context.timings();
-        maxMemoryBytes = services.config().maxQueryMemoryBytes();
+        config = services.config();
         dictionary = logged.dictionary();
         PreparedQuery query = context.query();
         evaluator =
@@ -343,7 +343,7 @@ final class QueryPipeline {
             stopFetching(Reason.LIMIT_REACHED);
         } else if (isCancelled) {
             stopFetching(Reason.CANCELLED);
-        } else if (isOutgrowingMemory()) {
+        } else if (isOutgrowingLimits()) {
             stopFetching(Reason.MAX_DOCUMENTS);
         } else if (!isPastDeadline()) {
             return sendRequests();
@@ -358,10 +358,10 @@ final class QueryPipeline {
     }
 
     /**
-     * Returns whether the query has used most of its memory, and its pending documents would need more than the rest if
-     * they are like those read. The rest is then kept for the rows and the manifest.
+     * Returns whether the query has used most of its memory or CPU time, and its pending documents would need more than
+     * the rest if they are like those read. The rest is then kept for the rows and the manifest.
      */
-    private boolean isOutgrowingMemory() {
+    private boolean isOutgrowingLimits() {
         if (traversal.getDocuments().getSize() < MIN_PROJECTED_DOCUMENT_COUNT) {
             return false;
         }
@@ -369,13 +369,18 @@ final class QueryPipeline {
                 + traversal.getDocumentBytes()
                 + evaluator.getRetainedBytes()
                 + context.state().getRows().getRetainedBytes();
-        if (bytes <= maxMemoryBytes / 4 * 3) {
+        return isOutgrowingLimit(bytes, config.maxQueryMemoryBytes())
+                || isOutgrowingLimit(
+                        context.state().getCpuNanos(), config.maxQueryCpuTime().toNanos());
+    }
+
+    private boolean isOutgrowingLimit(long usage, long limit) {
+        if (usage <= limit / 4 * 3) {
             return false;
         }
         ExecutionSnapshot snapshot = takeSnapshot();
         int readCount = snapshot.getCount(Outcome.READ);
-        return readCount >= MIN_PROJECTED_DOCUMENT_COUNT
-                && bytes + bytes / readCount * snapshot.pendingCount() > maxMemoryBytes;
+        return readCount >= MIN_PROJECTED_DOCUMENT_COUNT && usage + usage / readCount * snapshot.pendingCount() > limit;
     }
 
     private boolean sendRequests() {

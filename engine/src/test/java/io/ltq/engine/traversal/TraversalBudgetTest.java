@@ -89,6 +89,23 @@ class TraversalBudgetTest {
     }
 
     @Test
+    void endsAsPartialBeforeDocumentsExhaustCpuTime() {
+        Simulation limited = new Simulation(
+                new EngineConfig(128L << 20, 128L << 20, Duration.ofMillis(1_200), 1L << 30, LinkPriority.FAIR_SHARE));
+        limited.getWeb().putTurtle("me", createLinks("me", "fast/", 1_500) + createLinks("me", "slow/", 1_500));
+        limited.getWeb().setDelayMillis(path -> path.equals("slow/0") ? 600 : path.startsWith("slow") ? 2_500 : 10);
+        limited.getWeb().setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :text 'hello' ."));
+        QueryHandle query = limited.startQuery(
+                Simulation.createRequest("SELECT * { <me> :item ?post . ?post :text ?text }"), limited.createLog());
+        limited.getScheduler().advanceMillis(500);
+
+        // The first reading starts the slice that the first slow response causes, so the second is charged.
+        limited.getScheduler().schedulePause(2, 1_000);
+
+        assertThat(Simulation.getEnd(limited.finishQuery(query)).reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
+    }
+
+    @Test
     void pagedHubLeavesBudgetForSlowFriend() {
         web.putTurtle("hub", createLinks("hub", "page", 20));
         for (int page = 0; page < 20; page++) {
