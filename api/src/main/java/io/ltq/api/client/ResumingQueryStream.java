@@ -36,7 +36,7 @@ final class ResumingQueryStream implements QueryStream {
     private volatile boolean isClosed;
     private boolean isAcceptedDelivered;
     private int nextOffset;
-    private long renewedAtNanos = System.nanoTime();
+    private long renewedAtNanos = System.nanoTime() - RENEWAL_INTERVAL_NANOS;
 
     ResumingQueryStream(RetryingTransport transport, EventConnection connection, int offset, Resumer resumer) {
         this.transport = transport;
@@ -55,10 +55,8 @@ final class ResumingQueryStream implements QueryStream {
         for (int cutCount = 0; !isClosed; cutCount++) {
             try {
                 QueryEvent event = trackEvent(connection.readEvent());
-                // For a slow reader, the progress events wait behind the rows.
-                boolean isRenewalDue = event instanceof QueryEvent.Progress
-                        || System.nanoTime() - renewedAtNanos > RENEWAL_INTERVAL_NANOS;
-                if (isRenewalDue && !isClosed) {
+                // Any event will do, because for a slow reader the progress events wait behind the rows.
+                if (System.nanoTime() - renewedAtNanos >= RENEWAL_INTERVAL_NANOS && !isClosed) {
                     resumer.renewCredential(connection.getAccepted().id(), nextOffset);
                     renewedAtNanos = System.nanoTime();
                 }

@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LtqClientTest {
     private record Reply(int status, String body, boolean staysOpen) {}
@@ -80,8 +82,9 @@ class LtqClientTest {
         assertThat(requests.get(1).body()).contains("token-1");
     }
 
-    @Test
-    void keepsTheStreamWhenARenewalFails() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheStreamWhenARenewalFails(boolean failsInSession) {
         String progress = "{\"type\":\"progress\"}\n";
         replies.add(new Reply(201, ACCEPTED + progress + progress + formatRow(0) + END, false));
         Stream.generate(() -> createProblem(ErrorCode.QUERY_NOT_FOUND))
@@ -89,7 +92,7 @@ class LtqClientTest {
                 .forEach(replies::add);
         AtomicInteger callCount = new AtomicInteger();
         LtqClient client = createSignedInClient(() -> {
-            if (callCount.incrementAndGet() == 2) {
+            if (callCount.incrementAndGet() == 2 && failsInSession) {
                 throw new IllegalStateException("the session cannot refresh its token");
             }
             return "token-" + callCount;

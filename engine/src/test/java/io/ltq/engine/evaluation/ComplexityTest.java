@@ -32,6 +32,7 @@ class ComplexityTest {
             :n0 :next/:next/:next+ ?b; 998
             :n0 :next? ?a . ?a :next+ ?b . ?b :id ?i; 1997
             { SELECT ?a { ?a :id ?i } ORDER BY ?i LIMIT 1 } ?a :next+ ?b; 1000
+            :n0 :next ?a { SELECT * { ?a a ?t . ?b a ?t } }; 1000
             ?a :id ?i . ?b :id ?j FILTER(?i + 1 = ?j); 999
             ?a :next ?x . ?b :id ?j FILTER(sameTerm(?b, ?x)); 999
             ?a :id ?i . ?b :id ?j . ?c :id ?k FILTER(?i = ?j && ?k = ?j); 1000

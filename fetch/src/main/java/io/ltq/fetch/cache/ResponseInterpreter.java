@@ -21,6 +21,8 @@ import io.ltq.fetch.http.ResponseHead.Field;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.LinkField;
 import io.ltq.fetch.pod.OriginRules;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
@@ -39,6 +41,7 @@ public final class ResponseInterpreter {
             Pattern.compile("^(?:(?:[^\",]|\"[^\"]*+\")*+,\\s*+(?=\\w++/))*+");
 
     private static final Pattern NON_IRI_CHARACTER = Pattern.compile("[\\x00-\\x20<>\"{}|^`\\\\]");
+    private static final Pattern NON_URI_CHARACTER = Pattern.compile(NON_IRI_CHARACTER + "|\\P{ASCII}");
 
     /** When a request was sent, on the monotonic and on the wall clock, and with which credential. */
     public record SentRequest(
@@ -140,7 +143,9 @@ public final class ResponseInterpreter {
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
     public static @Nullable String resolveReference(DocumentUrl base, String fieldValue) {
         // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
-        byte[] reference = NON_IRI_CHARACTER
+        // Other bytes are escaped, as browsers do.
+        boolean isUtf8 = ByteBufUtil.isText(Unpooled.wrappedBuffer(fieldValue.getBytes(ISO_8859_1)), UTF_8);
+        byte[] reference = (isUtf8 ? NON_IRI_CHARACTER : NON_URI_CHARACTER)
                 .matcher(fieldValue.split("#", 2)[0])
                 .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)))
                 .getBytes(ISO_8859_1);

@@ -18,6 +18,7 @@ class RedirectTest {
         "https://pods.test/a/../pod/./b,/pod/b",
         "b?fields[]=name#it,/pod/b?fields[]=name",
         "../a b|{c},/a%20b%7C%7Bc%7D",
+        "/caf\u00E9,/caf%E9",
         "/a%2Cb,/a%2Cb"
     })
     void resolvesLocationToValidIri(String location, String expectedPath) {

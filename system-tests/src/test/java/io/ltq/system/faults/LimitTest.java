@@ -180,7 +180,7 @@ class LimitTest {
     void endsARunawayRegularExpression() {
         String seed = publishDocument("<#s> <#p> '" + "a".repeat(100) + "!' .", false);
 
-        QueryRecord record = runQuery("SELECT * { ?s ?p ?o FILTER regex(?o, '^(.*a){30}$') }", seed);
+        QueryRecord record = runQuery("SELECT * { ?s ?p ?o FILTER regex(?o, '^(.*a){30}\\\\1$') }", seed);
 
         assertThat(getErrorCode(record)).isEqualTo(ErrorCode.CPU_LIMIT_EXCEEDED);
     }

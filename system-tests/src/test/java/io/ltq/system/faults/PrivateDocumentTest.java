@@ -122,7 +122,7 @@ class PrivateDocumentTest {
         assertThat(runQuery(FIRST_USER, ALL_TEXTS + " ORDER BY (?text + 1) IRI(?text) ?text", url)
                         .replayedRows())
                 .hasSize(2);
-        assertThat(runQuery(FIRST_USER, "SELECT * { ?s ?p ?o FILTER regex(?o, '^(.*a){30}$') }", url)
+        assertThat(runQuery(FIRST_USER, "SELECT * { ?s ?p ?o FILTER regex(?o, '^(.*a){30}\\\\1$') }", url)
                         .findEvent(QueryEvent.Failure.class))
                 .isPresent();
 

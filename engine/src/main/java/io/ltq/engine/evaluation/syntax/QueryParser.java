@@ -6,6 +6,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.RdfTerm;
 import io.ltq.engine.rdf.TermEncoding;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprFunction;
+import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
@@ -32,8 +35,12 @@ import org.apache.jena.sparql.lang.sparql_11.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.Token;
 import org.apache.jena.sparql.path.P_Link;
 import org.apache.jena.sparql.path.Path;
+import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementData;
+import org.apache.jena.sparql.syntax.ElementFilter;
 import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.sparql.syntax.PatternVars;
 import org.apache.jena.sparql.syntax.TripleCollectorMark;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
@@ -112,10 +119,28 @@ public final class QueryParser extends SPARQLParser11 {
     @Override
     protected Query endSubSelect(int line, int column) {
         Query subquery = super.endSubSelect(line, column);
-        if (!subquery.hasGroupBy() && !subquery.getProjectVars().isEmpty()) {
+        if (!subquery.hasGroupBy() && !subquery.getProjectVars().isEmpty() && needsScope(subquery.getQueryPattern())) {
             subquery.setQueryResultStar(false);
         }
         return subquery;
+    }
+
+    /** Triple patterns with filters on their own variables mean the same in any scope, and may join the outer patterns. */
+    private static boolean needsScope(Element pattern) {
+        Collection<Var> variables = PatternVars.vars(pattern);
+        return !(pattern instanceof ElementGroup group
+                && group.getElements().stream()
+                        .allMatch(element -> element instanceof ElementPathBlock
+                                || (element instanceof ElementFilter filter
+                                        && variables.containsAll(
+                                                filter.getExpr().getVarsMentioned())
+                                        && !hasExists(filter.getExpr()))));
+    }
+
+    private static boolean hasExists(Expr expression) {
+        return expression instanceof ExprFunctionOp
+                || (expression instanceof ExprFunction function
+                        && function.getArgs().stream().anyMatch(QueryParser::hasExists));
     }
 
     @Override
