@@ -3,6 +3,11 @@
 Each entry records one decision: the problem, the options with their measurements, and what failed. Entries describe
 the code as it was then; [the manual](../README.md#documentation) describes it as it is.
 
+## Bugs
+
+[bugs/](bugs) has one file for each bug since 0.2.0. [leads/](leads) has what independent tests ran, and the suspected bugs
+that they did not reproduce; later fixes settle some of them.
+
 ## Traversal
 
 - [The demand rule](demand-rule.md)
