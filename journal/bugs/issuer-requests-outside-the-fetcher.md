@@ -13,8 +13,12 @@ through the JDK's client. A rejected token was dropped before it had a successor
 **Fix:** These requests are now fetches, with representations of their own; the token request is the client's only POST.
 `ClientCredentialsFetcher` obtains the token at the query's node and gives the owners a `dpop` credential. After a 401, only
 the rejected request waits for another token. A token request that is skipped makes its documents skipped, and an
-issuer's 503 pauses it for 5 s at most. A listed issuer is asked directly only at an address that no pod may have. The
+issuer's 503 pauses it for 5 s at most. The
 nonces of all keys share one bounded table; each key had one of 4,096 origins.
+
+**Open again:** `guards-key-downloads-exceed-pod-limit`. Loading a listed issuer's keys through the fetcher
+[let any query block sign-in](query-blocks-issuer-keys.md), and was undone. The owners' `dpop` credential
+[ended sharing between nodes](client-credentials-not-shared.md), and now has the client's scope.
 
 **Not chosen:** A permit for each owner's own token request. On 60 nodes, one client would use an issuer's permits for 12 s.
 
@@ -23,8 +27,7 @@ credentials, and after a takeover they do not replay its results, since its toke
 
 **Tests:** `BoundCredentialTest.sendsTokenRequestsWithinThePodLimit`, `doesNotBlameTheCredentialForASkippedTokenRequest`,
 `asksAnIssuerAgainSoonAfterOneLongRetryAfter` and `waitsForAnIssuerWhileTheClusterCannotFetch`,
-`RenewingTokenSourceTest.keepsATokenThatOnePodRejectsUntilItHasASuccessor`,
-`DpopSignInTest.loadsTheKeysOfAListedIssuerThroughTheFetcherIfItMayBeAPod`.
+`RenewingTokenSourceTest.keepsATokenThatOnePodRejectsUntilItHasASuccessor`.
 
 The script of the pause waited for three nodes to ask the issuer, which no longer happens. Its replacement pauses each node
 in turn during the first request, and requires all rows.
