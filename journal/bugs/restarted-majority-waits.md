@@ -25,6 +25,6 @@ record outside the restarted process's disk could tell them apart:
 | A record in shared memory, which outlasts the process | It would cover a killed process, but no reboot and no new container. It must be written before every acknowledgement of BookKeeper and ZooKeeper. Not built |
 
 **What was fixed.** The waiting query is no longer deleted ([outages](outage-counts-toward-retention.md)). A long query's log leaves a lost
-node after 15 s ([moves](long-query-keeps-ledger-open.md)), so a later crash does not wait for that node.
+node after 15 s ([moves](long-query-keeps-ledger-open.md)), if another node can take its copy.
 
 **Tests.** `UndetectedOldDiskTest.waitsForOnlyCopyOfAcknowledgedRecords` and `CoordinatorTest` run the second histories.
