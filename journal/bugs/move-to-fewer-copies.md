@@ -1,4 +1,4 @@
-# A short pause moved long queries to two copies
+# A short pause moves long queries to two copies (open)
 
 **Found by** an independent test of the fixes, run by a model: `storage-move-to-two-copies-stalls-rows`. A regression of [the moves](long-query-keeps-ledger-open.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The log moved while the first node was absent, to a ledger without it, whose appends need both remaining nodes.
 
-**Fix.** A log moves for a lacking copy only if the new ledger would have more.
+**Partial fix.** A log moves for a lacking copy only if the new ledger would have more. The script still fails, because
+`LogMover.lacksCopy` reads that number before its inspection, which waits 2 s for the paused node.
 
-**Test.** `LogMoveTest.keepsLedgerIfANewOneWouldHaveNoMoreCopies`.
+**Tried, not merged.** Reading `getNewEnsembleSize()` after the inspection passed the script in 2 of 2 runs. It has no unit test yet.
+
+**Test.** `LogMoveTest.keepsLedgerIfANewOneWouldHaveNoMoreCopies` covers the partial fix.
