@@ -1,7 +1,6 @@
 package io.ltq.cluster.peer;
 
-import static java.util.Objects.requireNonNull;
-
+import io.ltq.api.PodCredential;
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.replay.ResultHistory;
 import io.ltq.cluster.peer.replay.RetainedSession;
@@ -106,7 +105,7 @@ final class RequestServer {
     }
 
     void readCredential(ByteBuf input) {
-        sessions.get(input.readLong()).localSession.updateCredential(requireNonNull(FetchCodec.readCredential(input)));
+        sessions.get(input.readLong()).localSession.updateCredential(Frames.readJson(input, PodCredential.class));
     }
 
     void readCloseSession(ByteBuf input) {

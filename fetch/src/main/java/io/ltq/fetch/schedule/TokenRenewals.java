@@ -1,6 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.Reason;
@@ -31,12 +30,10 @@ final class TokenRenewals {
 
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 404);
 
-    private record ExpiredCredential(Requester requester, CredentialScope tokenScope) {
+    private record ExpiredCredential(Requester requester, CredentialScope scope) {
         boolean isObsolete() {
             var current = requester.credential;
-            return requester.isClosed()
-                    || current == null
-                    || !current.tokenScope().equals(tokenScope);
+            return requester.isClosed() || current == null || !current.scope().equals(scope);
         }
     }
 
@@ -75,9 +72,7 @@ final class TokenRenewals {
                 head.getStatus(),
                 "The token expired at " + Instant.ofEpochMilli(expiryMillis) + " and was not renewed");
         request.endRequest(waiter -> holds.computeIfAbsent(
-                        new ExpiredCredential(
-                                waiter.requester,
-                                requireNonNull(request.credential).tokenScope()),
+                        new ExpiredCredential(waiter.requester, request.scope),
                         unused -> new Hold(deadlineNanos, new ArrayList<>()))
                 .waiters()
                 .add(new HeldWaiter(waiter, finalResult)));
