@@ -63,6 +63,17 @@ public sealed interface PodCredential {
         }
     }
 
+    /**
+     * Internal to ltq: a token that a node has obtained with the client credentials whose hash is {@code clientHash}. Tokens
+     * with the same hash share responses. It is no JSON subtype, so that no API request can supply a hash.
+     */
+    record IssuedToken(Dpop dpop, String clientHash) implements PodCredential {
+        @Override
+        public String toString() {
+            return "IssuedToken[redacted]";
+        }
+    }
+
     /** The user has access that ltq is not given, so a private document is {@code credential_withheld}, not denied. */
     record Withheld() implements PodCredential {}
 

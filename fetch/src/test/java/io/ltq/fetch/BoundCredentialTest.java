@@ -1,10 +1,12 @@
 package io.ltq.fetch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSObject;
@@ -20,14 +22,20 @@ import com.nimbusds.jose.util.Base64URL;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
+import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
+import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.fetch.credential.CredentialRegistry;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +161,78 @@ class BoundCredentialTest extends LoopbackFixture {
                 .hasSize(16)
                 .allMatch(call -> call.body().equals("grant_type=client_credentials&scope=webid"));
         assertWithinPodLimit(grants);
+    }
+
+    @Test
+    void sharesResponsesBetweenTheNodesOfOneClientOnly() {
+        String issuer = startIssuer().getOrigin();
+        PodCredential credential = new PodCredential.ClientCredentials(issuer, "id", "secret");
+        TestServer pod = startServer(Protocol.HTTP_1, call -> call.sendTurtle("cache-control", "private, max-age=600"));
+        String url = pod.getOrigin() + "/a/doc";
+
+        assertThat(startQueryOnNewNode(url, credential).join()).isInstanceOf(Fetched.class);
+        assertThat(startQueryOnNewNode(url, credential).join()).isInstanceOf(Fetched.class);
+
+        assertThat(issuedCount).hasValue(2);
+        assertThat(pod.calls).hasSize(1);
+        assertRejected(
+                fetchDocument(url, new PodCredential.ClientCredentials(issuer, "id", "wrong")), "HTTP status 401");
+    }
+
+    @Test
+    void servesAllNodesOfOneClientIfEachKeyGetsANonceChallenge() throws JOSEException {
+        TestServer pod = startServer(Protocol.HTTP_1, call -> {
+            if (hasNonce(call, "pod-nonce")) {
+                call.sendTurtle();
+            } else {
+                call.sendStatus(401, "www-authenticate", "DPoP error=\"use_dpop_nonce\"", "dpop-nonce", "pod-nonce");
+            }
+        });
+        AtomicInteger permitCount = new AtomicInteger();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
+        List<CompletableFuture<FetchResult>> results = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            PodCredential.Dpop token = new PodCredential.Dpop(
+                    "token-" + index, new ECKeyGenerator(Curve.P_256).generate().toJSONObject());
+            results.addAll(startQuery(
+                    List.of(pod.getOrigin() + "/a/doc"), new PodCredential.IssuedToken(token, "ab".repeat(32))));
+        }
+        await().until(() -> sessions.stream().allMatch(session -> session.getFaultDelayNanos() > 0));
+
+        permitCount.set(SendAuthority.POD_PERMIT_COUNT);
+
+        assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(Fetched.class);
+    }
+
+    @Test
+    void sendsNoQueuedRequestWithAReplacedTokenOfTheSameClient() throws JOSEException {
+        Map<String, Object> key = new ECKeyGenerator(Curve.P_256).generate().toJSONObject();
+        String clientHash = "ab".repeat(32);
+        TestServer pod = startServer(
+                Protocol.HTTP_2,
+                call -> call.sendResponse(
+                        200, call.headers().get("authorization").getBytes(UTF_8)));
+        AtomicInteger permitCount = new AtomicInteger();
+        authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
+        List<CompletableFuture<FetchResult>> results = startQuery(
+                List.of(pod.getOrigin() + "/a/doc"),
+                new PodCredential.IssuedToken(new PodCredential.Dpop("old", key), clientHash));
+        await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);
+
+        sessions.get(0)
+                .updateCredential(new PodCredential.IssuedToken(new PodCredential.Dpop("fresh", key), clientHash));
+        permitCount.set(SendAuthority.POD_PERMIT_COUNT);
+
+        assertThat(getBodyText(results.get(0).join())).isEqualTo("DPoP fresh");
+    }
+
+    @Test
+    void readsNoIssuedTokenFromJson() {
+        byte[] json = Json.encodeValue(
+                new PodCredential.IssuedToken(new PodCredential.Dpop("token", Map.of("kty", "EC")), "ab".repeat(32)));
+
+        assertThatThrownBy(() -> Json.decodeValue(json, PodCredential.class))
+                .hasCauseInstanceOf(InvalidTypeIdException.class);
     }
 
     @Test
@@ -317,6 +397,21 @@ class BoundCredentialTest extends LoopbackFixture {
         permitCount.set(SendAuthority.POD_PERMIT_COUNT);
 
         assertThat(getBodyText(results.get(0).join())).isEqualTo("Bearer fresh");
+    }
+
+    /** Each node obtains its own token, and the fixture's fetcher is the owner of all pods. */
+    private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential) {
+        long nowNanos = System.nanoTime();
+        CompletableFuture<FetchResult> result = new CompletableFuture<FetchResult>().orTimeout(2, MINUTES);
+        FetchSession session = new ClientCredentialsFetcher(getFetcher(), TimeSource.SYSTEM)
+                .openSession(
+                        new FetchContext(
+                                user, credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 600),
+                        (requestId, fetched) -> result.complete(fetched));
+        sessions.add(session);
+        session.requestDocument(0, url, FetchPriority.URGENT);
+        session.flushRequests();
+        return result;
     }
 
     private static void assertRejected(FetchResult result, String expectedDetail) {

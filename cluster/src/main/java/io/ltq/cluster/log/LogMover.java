@@ -28,7 +28,7 @@ import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Moves the log of a long query into a ledger of its own, so that the former ledger can be closed, and thus repaired and
- * deleted. It does so when that ledger retains the logs of ended queries or lacks a copy.
+ * deleted. It does so when that ledger retains the logs of ended queries or has fewer copies than a new one would.
  *
  * <p>A move is a takeover by the writer itself: it copies the records and then stores the next claim, so it cannot
  * succeed together with another node's takeover. Thread-safe. One thread calls {@link #moveLogs}, which blocks.
@@ -92,7 +92,7 @@ final class LogMover {
 
     private boolean lacksCopy(LedgerMetadata ledger, long lastEntryId) {
         Set<BookieId> bookies = services.registry().selectBookies(Registration::isHealthy);
-        int expectedCount = Math.max(ledger.getEnsembleSize(), services.client().getNewEnsembleSize());
+        int expectedCount = services.client().getNewEnsembleSize();
         return LogFailures.awaitResult("inspect a ledger", inspector.inspectEntries(ledger, lastEntryId, bookies))
                 .stream()
                 .anyMatch(fragment -> fragment.completeCopies().size() < expectedCount);

@@ -41,6 +41,7 @@ final class FetchCodec {
     private static final byte NO_CREDENTIAL = 0;
     private static final byte BEARER_CREDENTIAL = 1;
     private static final byte JSON_CREDENTIAL = 2;
+    private static final byte ISSUED_CREDENTIAL = 3;
 
     record Request(int number, String url, @Nullable LinkHint hint) {}
 
@@ -107,20 +108,26 @@ final class FetchCodec {
     }
 
     /** Every query opens a session at every owner, so the usual credential avoids JSON. */
-    private static void writeCredential(ByteBuf output, @Nullable PodCredential credential) {
+    static void writeCredential(ByteBuf output, @Nullable PodCredential credential) {
         if (credential == null) {
             output.writeByte(NO_CREDENTIAL);
         } else if (credential instanceof PodCredential.Bearer bearer) {
             Frames.writeString(output.writeByte(BEARER_CREDENTIAL), bearer.token());
+        } else if (credential instanceof PodCredential.IssuedToken issued) {
+            Frames.writeJson(output.writeByte(ISSUED_CREDENTIAL), issued.dpop());
+            Frames.writeString(output, issued.clientHash());
         } else {
             Frames.writeJson(output.writeByte(JSON_CREDENTIAL), credential);
         }
     }
 
-    private static @Nullable PodCredential readCredential(ByteBuf input) {
+    static @Nullable PodCredential readCredential(ByteBuf input) {
         return switch (input.readByte()) {
             case NO_CREDENTIAL -> null;
             case BEARER_CREDENTIAL -> new PodCredential.Bearer(Frames.readString(input));
+            case ISSUED_CREDENTIAL ->
+                new PodCredential.IssuedToken(
+                        Frames.readJson(input, PodCredential.Dpop.class), Frames.readString(input));
             default -> Frames.readJson(input, PodCredential.class);
         };
     }

@@ -323,7 +323,7 @@ final class RequestSender {
     private void writeCredential(ByteBuf output, ClusterSession session, PodCredential credential) {
         if (announcedSessionIds.contains(session.getId())) {
             int startIndex = Frames.beginFrame(output, Frames.CREDENTIAL);
-            Frames.writeJson(output.writeLong(session.getId()), credential);
+            FetchCodec.writeCredential(output.writeLong(session.getId()), credential);
             Frames.endFrame(output, startIndex);
         }
     }

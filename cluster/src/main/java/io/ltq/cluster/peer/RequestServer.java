@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
-import io.ltq.api.PodCredential;
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
 import io.ltq.cluster.peer.replay.ResultHistory;
 import io.ltq.cluster.peer.replay.RetainedSession;
@@ -105,7 +106,7 @@ final class RequestServer {
     }
 
     void readCredential(ByteBuf input) {
-        sessions.get(input.readLong()).localSession.updateCredential(Frames.readJson(input, PodCredential.class));
+        sessions.get(input.readLong()).localSession.updateCredential(requireNonNull(FetchCodec.readCredential(input)));
     }
 
     void readCloseSession(ByteBuf input) {

@@ -25,6 +25,20 @@ class LogMoveTest extends LogClusterTestBase {
     private static final Duration CLOCK_STEP = Duration.ofMillis(500);
 
     @Test
+    void keepsLedgerIfANewOneWouldHaveNoMoreCopies() throws IOException {
+        cluster.enableMoves();
+        cluster.startNodes("a", "b", "c");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.stopNodes("b");
+
+        // Beyond the delay for a lacking copy, and before that for a shared ledger.
+        cluster.advanceClock(LogTuning.DEFAULT.moveDelay().plusMillis(1));
+        cluster.awaitMaintenance();
+
+        assertThat(cluster.getCurrentLedger(queryId).getEnsembleSize()).isEqualTo(3);
+    }
+
+    @Test
     void releasesSharedLedgerWhileQueryKeepsAppending() throws IOException {
         cluster.setCopyCount(1);
         cluster.enableMoves();

@@ -251,6 +251,11 @@ class ClusterFetcherTest {
         session.updateCredential(third);
 
         waitUntil(() -> ownerPods.updatedCredentials.contains(third));
+
+        PodCredential issued = new PodCredential.IssuedToken(new PodCredential.Dpop("t", Map.of("kty", "EC")), "ab");
+        session.updateCredential(issued);
+
+        waitUntil(() -> ownerPods.updatedCredentials.contains(issued));
     }
 
     @Test

@@ -57,11 +57,7 @@ final class DocumentScanner {
                     if (budget.isForEventLoop()) {
                         throw new ParseAbortedException(ParseResult.OVER_BUDGET);
                     }
-                    boolean usesCharset = charset.appliesToXml(document.body());
-                    yield new RdfXmlParser(collector, bodySyntax)
-                            .parseBody(
-                                    usesCharset ? charset.transcodeBody(document.body(), collector) : document.body(),
-                                    usesCharset);
+                    yield parseXml(document.body(), bodySyntax);
                 }
             };
             return isRdf ? ParseResult.PARSED : new ParseResult.NotRdf(document.contentType());
@@ -69,6 +65,17 @@ final class DocumentScanner {
             triples.size(initialSize);
             return e.getResult();
         }
+    }
+
+    private boolean parseXml(byte[] body, RdfSyntax bodySyntax) {
+        if (!charset.appliesToXml(body)) {
+            return new RdfXmlParser(collector, bodySyntax).parseBody(body, false);
+        }
+        // XML with another root is not RDF, whether or not the rest of it can be transcoded.
+        if (bodySyntax == RdfSyntax.XML && new RdfXmlParser(collector, bodySyntax).hasOtherRoot(body)) {
+            return false;
+        }
+        return new RdfXmlParser(collector, bodySyntax).parseBody(charset.transcodeBody(body, collector), true);
     }
 
     /**

@@ -14,6 +14,7 @@ import static javax.xml.XMLConstants.XML_NS_URI;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class RdfXmlParser extends DefaultHandler2 {
     private Locator locator = new LocatorImpl();
     private boolean hasRoot;
     private boolean hasOtherRoot;
+    private boolean stopsAtRoot;
     private long maxRetainedLength;
 
     /** {@code syntax} is that of RDF/XML or of any XML. */
@@ -102,6 +104,18 @@ final class RdfXmlParser extends DefaultHandler2 {
         }
     }
 
+    /** Reads {@code body} as ISO-8859-1 up to its root element, and returns whether it has one other than rdf:RDF. */
+    boolean hasOtherRoot(byte[] body) {
+        InputSource source = new InputSource(new InputStreamReader(new ByteArrayInputStream(body), ISO_8859_1));
+        stopsAtRoot = true;
+        try {
+            XmlReaders.createReader(this, body.length).parse(source);
+        } catch (SAXException | IOException stop) {
+            // Without a root, parseBody decides.
+        }
+        return hasOtherRoot;
+    }
+
     @Override
     public void setDocumentLocator(Locator documentLocator) {
         locator = documentLocator;
@@ -114,8 +128,8 @@ final class RdfXmlParser extends DefaultHandler2 {
         boolean isRdfRoot = !hasRoot && namespace.equals(RDF_NAMESPACE) && localName.equals("RDF");
         hasOtherRoot = !hasRoot && !isRdfRoot && requiresRdfRoot;
         hasRoot = true;
-        if (hasOtherRoot) {
-            throw new SAXException("the root element is not rdf:RDF");
+        if (hasOtherRoot || stopsAtRoot) {
+            throw new SAXException("parsing stops at the root element");
         }
         TripleCollector.checkNestingDepth(openElements.size() + xmlLiteral.getDepth());
         long tagLength = namespace.length() + 2L * qualifiedName.length();

@@ -84,6 +84,15 @@ class DocumentParserTest {
     }
 
     @Test
+    void takesXmlWithAnotherRootForNotRdfWhateverItsCharset() {
+        String contentType = "text/xml; charset=us-ascii";
+
+        assertThat(ParsedGraph.parseText(contentType, "<feed><title>Zürich</title></feed>")
+                        .result())
+                .isEqualTo(new ParseResult.NotRdf(contentType));
+    }
+
+    @Test
     void namesPositionOfMissingSemicolon() {
         assertThat(ParsedGraph.parseText("text/turtle", "<#it> <urn:a> 'é'\n  <urn:b> 2 .")
                         .result())

@@ -11,14 +11,14 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 
 /**
- * Exchanges client credentials for tokens at the query's own node, and passes those to another fetcher as {@code dpop}
- * credentials. One token thus serves the owners of all pods, and the client's later queries. Thread-safe.
+ * Exchanges client credentials for tokens at the query's own node, and passes those to another fetcher in the client's
+ * scope. One token thus serves the owners of all pods, and the client's later queries. Thread-safe.
  */
 public final class ClientCredentialsFetcher implements DocumentFetcher {
     /** The largest client takes about 200 KiB: its token, and its secret twice. An evicted one costs another token. */
     private static final long MAX_CLIENT_COUNT = Runtime.getRuntime().maxMemory() / 32 / (200 << 10);
 
-    record Client(RenewingTokenSource tokens, FetcherIssuerCalls calls) {}
+    record Client(CredentialScope scope, RenewingTokenSource tokens, FetcherIssuerCalls calls) {}
 
     private final DocumentFetcher delegate;
     private final TimeSource time;
@@ -45,10 +45,10 @@ public final class ClientCredentialsFetcher implements DocumentFetcher {
     }
 
     private Client getClient(PodCredential.ClientCredentials credentials, String user) {
-        return clients.get(CredentialScope.of(credentials), unused -> {
+        return clients.get(CredentialScope.of(credentials), scope -> {
             FetcherIssuerCalls calls = new FetcherIssuerCalls(delegate, user, time);
             TokenEndpointClient endpoint = new TokenEndpointClient(credentials, calls);
-            return new Client(new RenewingTokenSource(endpoint::requestToken, time), calls);
+            return new Client(scope, new RenewingTokenSource(endpoint::requestToken, time), calls);
         });
     }
 }

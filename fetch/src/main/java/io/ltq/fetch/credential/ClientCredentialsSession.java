@@ -152,16 +152,16 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
         if (!closed && use.equals(clientUse)) {
             CompletableFuture<PodCredential.Dpop> token = use.client().tokens().getToken();
             if (token.isDone() && !token.isCompletedExceptionally()) {
-                installToken(token.join());
+                installToken(use.client(), token.join());
             }
             RENEWAL_TIMER.execute(() -> renewToken(use));
         }
     }
 
-    private void installToken(PodCredential.Dpop token) {
+    private void installToken(Client client, PodCredential.Dpop token) {
         if (!token.equals(installedToken)) {
             installedToken = token;
-            super.updateCredential(token);
+            super.updateCredential(client.scope().bindToken(token));
         }
     }
 
@@ -192,7 +192,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
                     describeFailure(token.handle((issued, failure) -> failure).join());
             requests.forEach(request -> listener.onResult(request.id(), result));
         } else {
-            installToken(token.join());
+            installToken(use.client(), token.join());
             requests.forEach(
                     request -> sentRequests.put(request.id(), new SentRequest(request, use.client(), token.join())));
             forwardRequests(requests);
@@ -228,7 +228,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
         } else if (token == null || token.equals(sent.token())) {
             listener.onResult(sent.request().id(), rejection);
         } else {
-            installToken(token);
+            installToken(use.client(), token);
             forwardRequests(List.of(sent.request()));
         }
     }

@@ -11,10 +11,20 @@ import org.jspecify.annotations.Nullable;
  * A user's credential, ready for use toward pods.
  *
  * @param scope anonymous if the credential is withheld from every pod
+ * @param tokenScope identifies the token. It differs from {@code scope} only for a token of client credentials
  * @param bearerToken the one token of {@code tokenSource}, if that is a bearer token
  */
 public record Credential(
-        CredentialScope scope, @Nullable AccessToken bearerToken, TokenSource tokenSource, SigningPool signingPool) {
+        CredentialScope scope,
+        CredentialScope tokenScope,
+        @Nullable AccessToken bearerToken,
+        TokenSource tokenSource,
+        SigningPool signingPool) {
+    /** Returns whether {@code other} is another token of the same client. */
+    public boolean isOtherTokenOfClient(@Nullable Credential other) {
+        return other != null && scope.equals(other.scope) && !tokenScope.equals(other.tokenScope);
+    }
+
     /** A bearer token is restricted to the bearer origins, because its receiver could use it elsewhere. */
     public boolean isUsableAt(OriginRules rules) {
         return bearerToken == null ? !scope.isAnonymous() : rules.acceptsBearer();

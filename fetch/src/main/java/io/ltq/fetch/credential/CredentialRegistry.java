@@ -53,6 +53,7 @@ public final class CredentialRegistry {
         if (credential instanceof PodCredential.Withheld || credential instanceof PodCredential.ClientCredentials) {
             return new Credential(
                     CredentialScope.ANONYMOUS,
+                    CredentialScope.ANONYMOUS,
                     null,
                     () -> CompletableFuture.failedFuture(
                             new IllegalStateException("a withheld credential has no token")),
@@ -61,18 +62,21 @@ public final class CredentialRegistry {
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
             AccessToken token = new AccessToken(bearer.token(), null);
-            return new Credential(scope, token, createFixedSource(token), signingPool);
+            return new Credential(scope, scope, token, createFixedSource(token), signingPool);
         }
+        PodCredential.Dpop dpop = credential instanceof PodCredential.IssuedToken issued
+                ? issued.dpop()
+                : (PodCredential.Dpop) credential;
+        CredentialScope tokenScope = credential instanceof PodCredential.IssuedToken ? CredentialScope.of(dpop) : scope;
         try {
             return new Credential(
                     scope,
+                    tokenScope,
                     null,
-                    tokenSources
-                            .get(scope, key -> createBoundSource((PodCredential.Dpop) credential))
-                            .source(),
+                    tokenSources.get(tokenScope, key -> createBoundSource(dpop)).source(),
                     signingPool);
         } catch (LtqException e) {
-            return new Credential(scope, null, () -> CompletableFuture.failedFuture(e), signingPool);
+            return new Credential(scope, tokenScope, null, () -> CompletableFuture.failedFuture(e), signingPool);
         }
     }
 

@@ -6,6 +6,7 @@ import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.fetch.http.Sha256;
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,23 @@ public final class CredentialScope {
         this.anonymous = credentialHash.length == 0;
     }
 
-    /** The hash covers the type and every secret, so a DPoP token without its private key has another scope. */
+    /**
+     * The hash covers the type and every secret, so a DPoP token without its private key has another scope. An issued token
+     * has the scope of its client credentials.
+     */
     public static CredentialScope of(PodCredential credential) {
+        if (credential instanceof PodCredential.IssuedToken issued) {
+            return new CredentialScope(HexFormat.of().parseHex(issued.clientHash()));
+        }
         String text = credential instanceof PodCredential.Bearer bearer
                 ? "Bearer " + bearer.token()
                 : Json.MAPPER.valueToTree(credential).toString();
         return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
+    }
+
+    /** Returns {@code token} as a credential of this scope, which must be that of the client that obtained it. */
+    PodCredential.IssuedToken bindToken(PodCredential.Dpop token) {
+        return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash));
     }
 
     public boolean isAnonymous() {

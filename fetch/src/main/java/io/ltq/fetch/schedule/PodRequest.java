@@ -213,10 +213,29 @@ final class PodRequest {
         return hedgedRequest != null && hedgedRequest.isNeeded();
     }
 
-    /** Returns whether the session of a waiter has got another credential since the request was made. */
+    /**
+     * Returns whether the session of a waiter has got a credential of another scope since the request was made, or no
+     * waiter's session has its token any more. The sessions of one client have a token for each node.
+     */
     boolean hasOutdatedCredential() {
+        if (credential == null || firstWaiter == null) {
+            return false;
+        }
+        boolean isTokenCurrent = false;
+        for (Waiter waiter = firstWaiter; waiter != null; waiter = waiter.next) {
+            Credential current = requireNonNull(waiter.requester.credential);
+            if (!current.scope().equals(scope)) {
+                return true;
+            }
+            isTokenCurrent |= current.tokenScope().equals(credential.tokenScope());
+        }
+        return !isTokenCurrent;
+    }
+
+    /** Returns whether the session of a waiter has a token other than that of this request. */
+    boolean hasWaiterWithOtherToken() {
         for (Waiter waiter = firstWaiter; credential != null && waiter != null; waiter = waiter.next) {
-            if (!requireNonNull(waiter.requester.credential).scope().equals(scope)) {
+            if (!requireNonNull(waiter.requester.credential).tokenScope().equals(credential.tokenScope())) {
                 return true;
             }
         }

@@ -64,8 +64,10 @@ final class RetryPolicy {
         int status = head.getStatus();
         boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
         boolean isExpired = status < TOO_MANY_REQUESTS && renewals.isResponseToExpiredToken(request.token, head);
-        if (isChallenge || ((status == UNAUTHORIZED || isExpired) && request.hasOutdatedCredential())) {
-            retryWaiters(request, Reason.CREDENTIAL_REJECTED, status);
+        if (isChallenge
+                || (status == UNAUTHORIZED && request.hasWaiterWithOtherToken())
+                || (isExpired && request.hasOutdatedCredential())) {
+            retryAfterRefusal(request, status);
             return true;
         }
         if (status == TOO_MANY_REQUESTS
@@ -173,6 +175,18 @@ final class RetryPolicy {
         Instant now =
                 requireNonNullElse(head.getTime(ResponseHead.Field.DATE), Instant.ofEpochMilli(clock.getEpochMillis()));
         return end == null ? BACKOFF_NANOS : MILLISECONDS.toNanos(Math.max(0, end.toEpochMilli() - now.toEpochMilli()));
+    }
+
+    /** A waiter that joined with another token of the same client uses up no retry, because its token was not sent. */
+    private void retryAfterRefusal(PodRequest request, int status) {
+        FetchResult finalResult = ResponseInterpreter.describeStatus(Reason.CREDENTIAL_REJECTED, status);
+        request.endRequest(waiter -> {
+            if (requireNonNull(request.credential).isOtherTokenOfClient(waiter.credential)) {
+                outcomes.resubmitWaiter(waiter);
+            } else {
+                outcomes.retryWaiter(waiter, finalResult);
+            }
+        });
     }
 
     private void retryWaiters(PodRequest request, Reason finalReason, int status) {

@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.Reason;
@@ -30,10 +31,12 @@ final class TokenRenewals {
 
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 404);
 
-    private record ExpiredCredential(Requester requester, CredentialScope scope) {
+    private record ExpiredCredential(Requester requester, CredentialScope tokenScope) {
         boolean isObsolete() {
             var current = requester.credential;
-            return requester.isClosed() || current == null || !current.scope().equals(scope);
+            return requester.isClosed()
+                    || current == null
+                    || !current.tokenScope().equals(tokenScope);
         }
     }
 
@@ -72,7 +75,9 @@ final class TokenRenewals {
                 head.getStatus(),
                 "The token expired at " + Instant.ofEpochMilli(expiryMillis) + " and was not renewed");
         request.endRequest(waiter -> holds.computeIfAbsent(
-                        new ExpiredCredential(waiter.requester, request.scope),
+                        new ExpiredCredential(
+                                waiter.requester,
+                                requireNonNull(request.credential).tokenScope()),
                         unused -> new Hold(deadlineNanos, new ArrayList<>()))
                 .waiters()
                 .add(new HeldWaiter(waiter, finalResult)));

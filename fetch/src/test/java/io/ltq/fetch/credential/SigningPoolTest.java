@@ -21,8 +21,12 @@ class SigningPoolTest {
     private final ManualClock clock = new ManualClock();
     private final Queue<Runnable> threadQueue = new ArrayDeque<>();
     private final SigningPool pool = new SigningPool(threadQueue::add, clock);
-    private final Credential credential =
-            new Credential(CredentialScope.ANONYMOUS, null, () -> CompletableFuture.completedFuture(token), pool);
+    private final Credential credential = new Credential(
+            CredentialScope.ANONYMOUS,
+            CredentialScope.ANONYMOUS,
+            null,
+            () -> CompletableFuture.completedFuture(token),
+            pool);
 
     @BeforeAll
     static void createToken() throws JOSEException {

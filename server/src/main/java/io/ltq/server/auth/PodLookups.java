@@ -27,13 +27,11 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,11 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PodLookups implements WebLookups {
     private static final String USER = "sign-in";
-    private static final String LISTED_ISSUER_USER = "sign-in at a listed issuer";
     private static final int MAX_OPEN_LOOKUPS = 512;
     private static final int MAX_REDIRECT_COUNT = 5;
     private static final int MAX_JSON_BYTES = 64 << 10;
-    private static final int MAX_LISTED_JSON_BYTES = 1 << 20;
     private static final String ISSUER_QUERY = """
             SELECT ?issuer { ?webId <http://www.w3.org/ns/solid/terms#oidcIssuer> ?issuer
                 FILTER(isIRI(?issuer) && STRLEN(STR(?issuer)) < 512) } LIMIT 32""";
@@ -60,7 +56,6 @@ public final class PodLookups implements WebLookups {
 
     private final QueryEngine engine;
     private final DocumentFetcher fetcher;
-    private final Predicate<String> isBlockedUrl;
     private final Executor workers;
     private final TimeSource time;
 
@@ -68,36 +63,17 @@ public final class PodLookups implements WebLookups {
     private final Semaphore jsonSlots = new Semaphore(MAX_OPEN_LOOKUPS);
     private final Semaphore profileSlots = new Semaphore(MAX_OPEN_LOOKUPS);
 
-    /** {@code isBlockedUrl} answers from the policy alone, and so also while the cluster cannot fetch. */
-    public PodLookups(
-            QueryEngine engine,
-            DocumentFetcher fetcher,
-            Predicate<String> isBlockedUrl,
-            Executor workers,
-            TimeSource time) {
+    public PodLookups(QueryEngine engine, DocumentFetcher fetcher, Executor workers, TimeSource time) {
         this.engine = engine;
         this.fetcher = fetcher;
-        this.isBlockedUrl = isBlockedUrl;
         this.workers = workers;
         this.time = time;
     }
 
     @Override
     public CompletableFuture<String> fetchJson(String url) {
-        return runLookup(jsonSlots, () -> fetchResult(url, USER, MAX_REDIRECT_COUNT))
-                .thenApply(result -> readJson(url, result, MAX_JSON_BYTES));
-    }
-
-    @Override
-    public CompletableFuture<Optional<String>> fetchListedJson(String url) {
-        if (isBlockedUrl.test(url)) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return fetchResult(url, LISTED_ISSUER_USER, MAX_REDIRECT_COUNT)
-                .thenApply(result ->
-                        result instanceof FetchResult.Missed missed && missed.reason() == Reason.BLOCKED_ADDRESS
-                                ? Optional.empty()
-                                : Optional.of(readJson(url, result, MAX_LISTED_JSON_BYTES)));
+        return runLookup(jsonSlots, () -> fetchResult(url, MAX_REDIRECT_COUNT))
+                .thenApply(result -> readJson(url, result));
     }
 
     @Override
@@ -119,13 +95,13 @@ public final class PodLookups implements WebLookups {
                 .whenComplete((value, failure) -> slots.release());
     }
 
-    private CompletableFuture<FetchResult> fetchResult(String url, String user, int remainingRedirects) {
+    private CompletableFuture<FetchResult> fetchResult(String url, int remainingRedirects) {
         long nowNanos = time.getNanos();
         int timeoutMs = (int) TokenEndpointClient.RESPONSE_TIMEOUT.toMillis();
         CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>()
                 .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), timeoutMs, MILLISECONDS);
         FetchSession session = fetcher.openSession(
-                new FetchContext(user, null, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), timeoutMs, 0),
+                new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), timeoutMs, 0),
                 (requestId, result) -> response.complete(result));
         session.requestDocument(
                 0, Representation.ISSUER_METADATA.qualifyUrl(url.split("#", 2)[0]), FetchPriority.URGENT);
@@ -137,20 +113,21 @@ public final class PodLookups implements WebLookups {
                                     && remainingRedirects > 0
                                     && (!url.startsWith("https:")
                                             || redirect.location().startsWith("https:"))
-                            ? fetchResult(redirect.location(), user, remainingRedirects - 1)
+                            ? fetchResult(redirect.location(), remainingRedirects - 1)
                             : CompletableFuture.completedFuture(result);
                 },
                 workers);
     }
 
-    private static String readJson(String url, FetchResult result, int maxBytes) {
-        if (result instanceof FetchResult.Fetched document && document.body().length <= maxBytes) {
+    private static String readJson(String url, FetchResult result) {
+        if (result instanceof FetchResult.Fetched document && document.body().length <= MAX_JSON_BYTES) {
             return new String(document.body(), UTF_8);
         }
         if (result instanceof FetchResult.Missed missed) {
             throw createFailure("the issuer's document " + url, missed.reason(), missed.detail());
         }
-        throw Jwts.createRejection("the issuer has no public document of at most " + maxBytes + " bytes at " + url);
+        throw Jwts.createRejection(
+                "the issuer has no public document of at most " + MAX_JSON_BYTES + " bytes at " + url);
     }
 
     private CompletableFuture<QueryHandle> startIssuerQuery(String webId) {

@@ -16,7 +16,7 @@ import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Tells, for one state of the registry, whether the queries of a ledger cannot be resumed until a missing node returns.
- * A node with a full disk is not missing: only the expiry of ledgers frees its space. Not thread-safe; methods block.
+ * A node with a hung disk is missing, but one with a full disk is not: only the expiry of ledgers frees its space. Not thread-safe; methods block.
  */
 final class OutageDetector {
     private final boolean hasTooFewMembers;
@@ -24,7 +24,10 @@ final class OutageDetector {
     private final Supplier<Set<BookieId>> missingDisks;
 
     /** {@code currentDisks} returns the node id of each bookie, running or not, whose disk has not been replaced. */
-    OutageDetector(List<Registration> members, int copyCount, Supplier<Map<BookieId, String>> currentDisks) {
+    OutageDetector(List<Registration> allMembers, int copyCount, Supplier<Map<BookieId, String>> currentDisks) {
+        List<Registration> members = allMembers.stream()
+                .filter(member -> member.state() != Registration.State.STALLED)
+                .toList();
         hasTooFewMembers = members.size() < LedgerClient.getAckQuorumSize(copyCount);
         runningBookies = members.stream()
                 .filter(Registration::isRunning)

@@ -1,0 +1,37 @@
+package io.ltq.cluster.log.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.cluster.log.metadata.Registration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutageDetectorTest {
+    @ParameterizedTest
+    @CsvSource({"STALLED, true", "LOW_SPACE, false", "WRITABLE, false"})
+    void countsHungDisksButNotFullOnesAsMissing(Registration.State state, boolean expected) {
+        List<Registration> members = List.of(
+                new Registration("a", 1, "disk-a", "a", 1, Registration.State.WRITABLE),
+                new Registration("b", 1, "disk-b", "b", 1, state),
+                new Registration("c", 1, "disk-c", "c", 1, state));
+        LedgerMetadata ledger = LedgerMetadataBuilder.create()
+                .withId(1)
+                .withEnsembleSize(3)
+                .withWriteQuorumSize(3)
+                .withAckQuorumSize(2)
+                .newEnsembleEntry(
+                        0, members.stream().map(Registration::bookieId).toList())
+                .build();
+
+        OutageDetector detector = new OutageDetector(
+                members,
+                3,
+                () -> members.stream().collect(Collectors.toMap(Registration::bookieId, Registration::nodeId)));
+
+        assertThat(detector.hasOutage(ledger)).isEqualTo(expected);
+    }
+}
