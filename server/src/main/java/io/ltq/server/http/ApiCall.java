@@ -177,7 +177,8 @@ public final class ApiCall {
 
     /** As {@link #chargeMemory}, until the caller runs the returned action once. */
     public Runnable reserveMemory(Object object, long byteCount) {
-        Runnable release = isClosed() ? () -> {} : ResponseLimiter.tryChargeCall(routing, object, byteCount);
+        Runnable release =
+                isClosed() ? () -> {} : ResponseLimiter.getConnection(routing).tryChargeObject(object, byteCount);
         if (release == null) {
             throw new LtqException(
                     ErrorCode.UNAVAILABLE, "other responses fill this node's memory for them; retry on any node");
@@ -185,11 +186,20 @@ public final class ApiCall {
         return release;
     }
 
-    void writeChunk(Buffer chunk, boolean isLast) {
-        ResponseLimiter.chargeWrite(
-                routing,
-                chunk.length(),
-                isLast ? getResponse().end(chunk) : getResponse().write(chunk));
+    /** Returns an appender whose large values count toward the {@link ResponseLimiter} while they are being sent. */
+    public JsonAppender createJsonAppender() {
+        JsonAppender json = new JsonAppender((bytesByObject, discardAction) -> isClosed()
+                ? () -> {}
+                : ResponseLimiter.getConnection(routing).chargeDecodedObjects(bytesByObject, discardAction));
+        addCloseListener(json::close);
+        return json;
+    }
+
+    /** The future completes once the socket has taken {@code chunk}. */
+    Future<Void> writeChunk(Buffer chunk, boolean isLast) {
+        Future<Void> write = isLast ? getResponse().end(chunk) : getResponse().write(chunk);
+        ResponseLimiter.chargeWrite(routing, chunk.length(), write);
+        return write;
     }
 
     /** Returns whether the client is still waiting for the response to begin. */

@@ -77,17 +77,18 @@ final class ForwardedCall {
         }
         response.setChunked(!upstream.headers().contains(HttpHeaders.CONTENT_LENGTH));
         extendReadDeadline();
-        response.drainHandler(unused -> {
-            paused = false;
-            extendReadDeadline();
-            upstream.resume();
-        });
         upstream.handler(chunk -> {
             extendReadDeadline();
-            response.write(chunk);
-            if (response.writeQueueFull()) {
+            // As in ResponsePump, at most one chunk is unsent.
+            Future<Void> write = response.write(chunk);
+            if (!write.isComplete()) {
                 paused = true;
                 upstream.pause();
+                write.onComplete(result -> {
+                    paused = false;
+                    extendReadDeadline();
+                    upstream.resume();
+                });
             }
         });
         upstream.endHandler(unused -> {

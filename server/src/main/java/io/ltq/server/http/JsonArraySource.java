@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 public final class JsonArraySource<T> implements ResponsePump.Source {
     private static final String SUFFIX = "]}";
 
-    private final JsonAppender json = new JsonAppender();
+    private final JsonAppender json;
     private final Iterator<T> elements;
     private final Predicate<T> filter;
     private byte @Nullable [] pendingEnvelope;
     private String separator = "\n";
 
     /** Takes the object as {@code envelope}, with an empty array as its last field. */
-    public JsonArraySource(Object envelope, Iterator<T> elements, Predicate<T> filter) {
+    public JsonArraySource(JsonAppender json, Object envelope, Iterator<T> elements, Predicate<T> filter) {
+        this.json = json;
         this.elements = elements;
         this.filter = filter;
         pendingEnvelope = Json.encodeValue(envelope);

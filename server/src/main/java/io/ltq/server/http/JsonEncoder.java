@@ -6,8 +6,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.ltq.api.Json;
 import io.vertx.core.buffer.Buffer;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
@@ -15,11 +15,23 @@ import java.io.UncheckedIOException;
  * its client has read. The output equals that of {@link Json#encodeValue}. Not thread-safe.
  */
 final class JsonEncoder {
-    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+    private final class PartOutputStream extends OutputStream {
+        @Override
+        public void write(int value) {
+            part.appendByte((byte) value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            part.appendBytes(bytes, offset, length);
+        }
+    }
+
     private final JsonGenerator generator;
     /** References the value's strings without copying them. */
     private final JsonParser tokens;
 
+    private Buffer part = Buffer.buffer();
     private String text = "";
     private int textIndex;
 
@@ -27,7 +39,7 @@ final class JsonEncoder {
         try (TokenBuffer buffer = new TokenBuffer(Json.MAPPER, false)) {
             Json.MAPPER.writeValue(buffer, value);
             tokens = buffer.asParserOnFirstToken();
-            generator = Json.MAPPER.createGenerator(output);
+            generator = Json.MAPPER.createGenerator(new PartOutputStream());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -36,7 +48,7 @@ final class JsonEncoder {
     /** Appends about {@link ResponsePump#CHUNK_BYTES} to {@code chunk}, and returns whether more remains. */
     boolean appendNextPart(Buffer chunk) {
         try {
-            while (hasMore() && output.size() < ResponsePump.CHUNK_BYTES) {
+            while (hasMore() && part.length() < ResponsePump.CHUNK_BYTES) {
                 if (textIndex < text.length()) {
                     writeTextSlice();
                 } else {
@@ -47,8 +59,9 @@ final class JsonEncoder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        chunk.appendBytes(output.toByteArray());
-        output.reset();
+        chunk.appendBuffer(part);
+        // A stalled reader must not keep the buffer's capacity.
+        part = Buffer.buffer();
         return hasMore();
     }
 
@@ -75,7 +88,7 @@ final class JsonEncoder {
         byte[] quoted = Json.encodeValue(text.substring(textIndex, endIndex));
         generator.flush();
         // Only the last slice keeps its closing quote.
-        output.write(quoted, 1, quoted.length - (endIndex == text.length() ? 1 : 2));
+        part.appendBytes(quoted, 1, quoted.length - (endIndex == text.length() ? 1 : 2));
         textIndex = endIndex;
     }
 }

@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Beyond the limit, slow connections close, the largest first. If that does not suffice, a further object is refused, so
  * that no fast reader is cut for a later one. If the excess is no new object, the connection with the most unsent bytes
- * closes. One connection alone is never closed or refused. Confined to its event loop.
+ * closes. One connection alone is never closed or refused.
+ *
+ * <p>A row is decoded in mid-response, when it is too late for a refusal. So decoded objects close a fast connection only
+ * once they exceed the limit by themselves, and the total is at most twice the limit. Confined to its event loop.
  */
 final class ResponseBudget {
     private static final int ALLOWANCE_BYTES = 4 * ResponsePump.CHUNK_BYTES;
@@ -27,11 +32,17 @@ final class ResponseBudget {
     private static final class HeldObject {
         final Object object;
         final long byteCount;
+        final boolean isDecoded;
         int holderCount;
 
-        HeldObject(Object object, long byteCount) {
+        HeldObject(Object object, long byteCount, boolean isDecoded) {
+            this.isDecoded = isDecoded;
             this.object = object;
             this.byteCount = byteCount;
+        }
+
+        long getDecodedBytes() {
+            return isDecoded ? byteCount : 0;
         }
     }
 
@@ -44,6 +55,9 @@ final class ResponseBudget {
     private final Set<Connection> largeConnections = new LinkedHashSet<>();
 
     private long usedBytes;
+
+    /** The part of {@code usedBytes} that is in decoded objects. */
+    private long decodedBytes;
 
     ResponseBudget(long maxBytes, Runnable evictionListener, LongSupplier nanoClock) {
         this.maxBytes = maxBytes;
@@ -74,9 +88,10 @@ final class ResponseBudget {
 
     private void evictConnections() {
         evictSlowConnections();
-        while (isExceeded()) {
-            Collections.max(largeConnections, Comparator.comparingLong(Connection::getExcessBytes))
-                    .evictConnection();
+        while (isExceeded() && usedBytes - Math.min(decodedBytes, maxBytes) > maxBytes) {
+            ToLongFunction<Connection> size =
+                    decodedBytes > maxBytes ? Connection::getDecodedBytes : Connection::getExcessBytes;
+            Collections.max(largeConnections, Comparator.comparingLong(size)).evictConnection();
         }
     }
 
@@ -84,6 +99,7 @@ final class ResponseBudget {
         private final LongSupplier sentBytes;
         private final Runnable closeAction;
         private final List<HeldObject> objects = new ArrayList<>();
+        private Runnable rowDiscardAction = () -> {};
         private long ownBytes;
         private boolean isEvicted;
         private long sampledAtNanos;
@@ -110,11 +126,8 @@ final class ResponseBudget {
             if (isEvicted || byteCount <= ALLOWANCE_BYTES) {
                 return chargeBytes(byteCount);
             }
-            HeldObject held = heldObjects.computeIfAbsent(object, key -> new HeldObject(key, byteCount));
-            boolean isNew = held.holderCount++ == 0;
-            usedBytes += isNew ? held.byteCount : 0;
-            objects.add(held);
-            updateMembership();
+            HeldObject held = holdObject(object, byteCount, false);
+            boolean isNew = held.holderCount == 1;
             evictSlowConnections();
             if (isNew && isExceeded()) {
                 releaseObject(held);
@@ -124,10 +137,40 @@ final class ResponseBudget {
             return () -> releaseObject(held);
         }
 
+        /**
+         * Charges the objects of the one row that this connection is sending, and returns the action that releases them.
+         *
+         * @param discardAction drops the row at an eviction. The close event comes only after the loop has served all
+         *     ready connections, each of which may decode another row
+         */
+        Runnable chargeDecodedObjects(Map<Object, Long> bytesByObject, Runnable discardAction) {
+            if (isEvicted) {
+                discardAction.run();
+                return () -> {};
+            }
+            rowDiscardAction = discardAction;
+            List<HeldObject> charged = new ArrayList<>();
+            bytesByObject.forEach((object, byteCount) -> charged.add(holdObject(object, byteCount, true)));
+            evictConnections();
+            return () -> charged.forEach(this::releaseObject);
+        }
+
+        private HeldObject holdObject(Object object, long byteCount, boolean isDecoded) {
+            HeldObject held = heldObjects.computeIfAbsent(object, key -> new HeldObject(key, byteCount, isDecoded));
+            if (held.holderCount++ == 0) {
+                usedBytes += held.byteCount;
+                decodedBytes += held.getDecodedBytes();
+            }
+            objects.add(held);
+            updateMembership();
+            return held;
+        }
+
         private void releaseObject(HeldObject held) {
             if (objects.remove(held) && --held.holderCount == 0) {
                 heldObjects.remove(held.object);
                 usedBytes -= held.byteCount;
+                decodedBytes -= held.getDecodedBytes();
             }
             updateMembership();
         }
@@ -169,6 +212,7 @@ final class ResponseBudget {
             isEvicted = true;
             List.copyOf(objects).forEach(this::releaseObject);
             largeConnections.remove(this);
+            rowDiscardAction.run();
             evictionListener.run();
             closeAction.run();
         }
@@ -176,6 +220,10 @@ final class ResponseBudget {
         private long getHeldBytes() {
             return getExcessBytes()
                     + objects.stream().mapToLong(held -> held.byteCount).sum();
+        }
+
+        private long getDecodedBytes() {
+            return objects.stream().mapToLong(HeldObject::getDecodedBytes).sum();
         }
 
         private long getExcessBytes() {

@@ -13,11 +13,10 @@ import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that responses hold for their clients: unsent bytes, the ended queries that they keep from being
- * evicted, and the buffers of their writers.
+ * evicted, the rows that they are sending, and the buffers of their writers.
  *
  * <p>Each event loop has its own {@link ResponseBudget}, so that a close frees the memory before the next write. Each
  * HTTP/2 stream of another node counts as a connection.
@@ -77,16 +76,15 @@ public final class ResponseLimiter {
                 .next();
     }
 
-    /** Charges {@code object} to a tracked call, on its event loop. Returns the action that undoes that, or null without room. */
-    static @Nullable Runnable tryChargeCall(RoutingContext routing, Object object, long byteCount) {
-        return Objects.<Connection>requireNonNullElseGet(
-                        routing.get(STREAM_KEY),
-                        () -> ConnectionLimiter.getChannel(routing)
-                                .pipeline()
-                                .get(ChannelTracker.class)
-                                .connection
-                                .get())
-                .tryChargeObject(object, byteCount);
+    /** Returns the connection of a tracked call that is still open, on its event loop. */
+    static Connection getConnection(RoutingContext routing) {
+        return Objects.requireNonNullElseGet(
+                routing.get(STREAM_KEY),
+                () -> ConnectionLimiter.getChannel(routing)
+                        .pipeline()
+                        .get(ChannelTracker.class)
+                        .connection
+                        .get());
     }
 
     /** Counts a {@code write} to a stream until it completes. A tracked channel counts its own writes. */

@@ -5,7 +5,6 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,7 +42,7 @@ public final class ResponsePump {
     private final Promise<Void> completion = Promise.promise();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
 
-    private boolean awaitingDrain;
+    private boolean isWritePending;
 
     public ResponsePump(ApiCall call, Source source) {
         this.call = call;
@@ -73,12 +72,7 @@ public final class ResponsePump {
     }
 
     private void writeChunk() {
-        if (awaitingDrain || call.isClosed()) {
-            return;
-        }
-        HttpServerResponse response = call.getResponse();
-        if (response.writeQueueFull()) {
-            awaitDrain();
+        if (isWritePending || call.isClosed()) {
             return;
         }
         Buffer chunk = Buffer.buffer();
@@ -89,24 +83,33 @@ public final class ResponsePump {
         } while (availability == Availability.MORE_AVAILABLE
                 && chunk.length() < CHUNK_BYTES
                 && ++partCount < MAX_PARTS_PER_CHUNK);
-        if (availability == Availability.ENDED || chunk.length() > 0) {
-            call.writeChunk(chunk, availability == Availability.ENDED);
+        if (availability == Availability.ENDED) {
+            call.writeChunk(chunk, true);
+            return;
         }
-        if (availability == Availability.MORE_AVAILABLE) {
-            // A task that schedules itself runs before the loop polls its sockets again; a timer does not.
-            call.getContext().owner().timer(1, TimeUnit.NANOSECONDS).onSuccess(unused -> requestWrite());
+        Future<Void> write = chunk.length() > 0 ? call.writeChunk(chunk, false) : Future.succeededFuture();
+        if (!write.isComplete()) {
+            awaitWrite(write);
+        } else if (availability == Availability.MORE_AVAILABLE) {
+            scheduleWrite();
         }
     }
 
-    private void awaitDrain() {
-        awaitingDrain = true;
+    /** Vert.x reports a full write queue only at 16 chunks, which {@link ResponseLimiter} does not see. */
+    private void awaitWrite(Future<Void> write) {
+        isWritePending = true;
         Vertx vertx = call.getContext().owner();
         long timerId = vertx.setTimer(
                 WRITE_TIMEOUT.toMillis(), unused -> call.getResponse().reset());
-        call.getResponse().drainHandler(unused -> {
+        write.onComplete(result -> {
             vertx.cancelTimer(timerId);
-            awaitingDrain = false;
-            requestWrite();
+            isWritePending = false;
+            scheduleWrite();
         });
+    }
+
+    /** A task that schedules itself runs before the loop polls its sockets again; a timer does not. */
+    private void scheduleWrite() {
+        call.getContext().owner().timer(1, TimeUnit.NANOSECONDS).onSuccess(unused -> requestWrite());
     }
 }

@@ -19,7 +19,7 @@ final class EventSource implements ResponsePump.Source {
     private static final String SERVER_SENT_EVENTS = "text/event-stream";
     private static final String JSON_LINES = "application/x-ndjson";
 
-    private final JsonAppender json = new JsonAppender();
+    private final JsonAppender json;
     private final ApiCall call;
     private final EventCursor cursor;
     private final boolean serverSentEvents;
@@ -27,6 +27,7 @@ final class EventSource implements ResponsePump.Source {
     private @Nullable Runnable previewRelease;
 
     private EventSource(ApiCall call, EventCursor cursor, boolean serverSentEvents) {
+        json = call.createJsonAppender();
         this.call = call;
         this.cursor = cursor;
         this.serverSentEvents = serverSentEvents;

@@ -126,14 +126,14 @@ public final class QueryEndpoints {
 
     private Future<?> sendManifest(ApiCall call) {
         Predicate<ManifestEntry> filter = QueryViews.parseManifestFilter(call.parseQueryParameters());
-        return serveJson(call, query -> QueryViews.createManifestSource(query, filter));
+        return serveJson(call, query -> QueryViews.createManifestSource(call.createJsonAppender(), query, filter));
     }
 
     private Future<?> sendRowPage(ApiCall call) {
         Parameters parameters = call.parseQueryParameters();
         int start = parameters.getNonNegativeInt("start", 0);
         int limit = parameters.getNonNegativeInt("limit", DEFAULT_PAGE_SIZE);
-        return serveJson(call, query -> QueryViews.createRowPageSource(query, start, limit));
+        return serveJson(call, query -> QueryViews.createRowPageSource(call.createJsonAppender(), query, start, limit));
     }
 
     private Future<?> serveJson(ApiCall call, Function<QueryHandle, ResponsePump.Source> view) {

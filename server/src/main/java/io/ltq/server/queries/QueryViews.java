@@ -1,5 +1,7 @@
 package io.ltq.server.queries;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -12,6 +14,7 @@ import io.ltq.api.RdfTerm;
 import io.ltq.api.RowPage;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.JsonArraySource;
 import io.ltq.server.http.Parameters;
 import io.ltq.server.http.ResponsePump;
@@ -44,11 +47,17 @@ public final class QueryViews {
 
     /** Decodes, lazily, at most {@code limit} rows of an ended query from index {@code start} of the final order. */
     public static Stream<Map<String, RdfTerm>> streamRows(QueryHandle query, int start, int limit) {
+        return listRows(query, start, limit).stream();
+    }
+
+    /** Returns a view that decodes a row at each access. Unlike a stream's iterator, its iterator keeps no row. */
+    private static List<Map<String, RdfTerm>> listRows(QueryHandle query, int start, int limit) {
         int[] offsets = query.getOffsetsInFinalOrder();
         int startIndex = Math.min(start, offsets.length);
         int endIndex = startIndex + Math.min(limit, offsets.length - startIndex);
-        return Arrays.stream(offsets, startIndex, endIndex)
-                .mapToObj(offset -> query.getRow(offset).bindings());
+        return Lists.transform(
+                Ints.asList(offsets).subList(startIndex, endIndex),
+                offset -> query.getRow(offset).bindings());
     }
 
     static QueryStatus createStatus(QueryLocation.Local local) {
@@ -86,12 +95,13 @@ public final class QueryViews {
         return entry -> outcomes.contains(entry.outcome()) && entry.url().startsWith(urlPrefix);
     }
 
-    static ResponsePump.Source createManifestSource(QueryHandle query, Predicate<ManifestEntry> filter) {
+    static ResponsePump.Source createManifestSource(
+            JsonAppender json, QueryHandle query, Predicate<ManifestEntry> filter) {
         Manifest envelope = query.createManifest(requireEnd(query), List.of());
-        return new JsonArraySource<>(envelope, query.iterateManifest(), filter);
+        return new JsonArraySource<>(json, envelope, query.iterateManifest(), filter);
     }
 
-    static ResponsePump.Source createRowPageSource(QueryHandle query, int start, int limit) {
+    static ResponsePump.Source createRowPageSource(JsonAppender json, QueryHandle query, int start, int limit) {
         QueryEvent.End end = requireEnd(query);
         RowPage envelope = new RowPage(
                 query.getAccepted().id(),
@@ -100,6 +110,7 @@ public final class QueryViews {
                 end.rowCount(),
                 start,
                 List.of());
-        return new JsonArraySource<>(envelope, streamRows(query, start, limit).iterator(), row -> true);
+        return new JsonArraySource<>(
+                json, envelope, listRows(query, start, limit).iterator(), row -> true);
     }
 }

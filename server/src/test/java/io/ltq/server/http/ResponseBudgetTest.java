@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ResponseBudgetTest {
@@ -60,6 +62,47 @@ class ResponseBudgetTest {
         openConnection("unsent", 0).chargeBytes(20 * MIB);
 
         assertThat(closedNames).containsExactly("unsent");
+    }
+
+    @Test
+    void boundsDecodedRowsBeforeAnyReaderIsKnownToBeSlow() {
+        AtomicInteger discardCount = new AtomicInteger();
+        Object query = new Object();
+        for (int index = 0; index < 1_000; index++) {
+            ResponseBudget.Connection connection = openConnection("stalled", 0);
+            connection.tryChargeObject(query, 10 * MIB);
+            connection.chargeDecodedObjects(Map.of(new Object(), 10 * MIB), discardCount::incrementAndGet);
+        }
+
+        assertThat(closedNames).hasSize(1_000 - 19);
+        assertThat(discardCount).hasValue(1_000 - 19);
+    }
+
+    @Test
+    void countsSharedDecodedTermOnce() {
+        Object term = new Object();
+        for (int index = 0; index < 1_000; index++) {
+            openConnection("slow", 0).chargeDecodedObjects(Map.of(term, 60 * MIB), () -> {});
+            nowSeconds++;
+        }
+
+        assertThat(closedNames).isEmpty();
+    }
+
+    @Test
+    void closesOnlySlowReaderForDecodedRowAndRefusesNextQuery() {
+        ResponseBudget.Connection connection = openConnection("fast", 10 * MIB);
+        connection.tryChargeObject(new Object(), 45 * MIB);
+        openConnection("other fast", 10 * MIB).tryChargeObject(new Object(), 45 * MIB);
+        openConnection("slow", 0).tryChargeObject(new Object(), 5 * MIB);
+        nowSeconds += 2;
+
+        Runnable release = connection.chargeDecodedObjects(Map.of(new Object(), 80 * MIB), () -> {});
+
+        assertThat(openConnection("new", 0).tryChargeObject(new Object(), MIB)).isNull();
+        release.run();
+        assertThat(openConnection("new", 0).tryChargeObject(new Object(), MIB)).isNotNull();
+        assertThat(closedNames).containsExactly("slow");
     }
 
     private ResponseBudget.Connection openConnection(String name, long bytesPerSecond) {
