@@ -1,4 +1,4 @@
-# A short pause moves long queries to two copies (open)
+# A short pause moved long queries to two copies
 
 **Found by** an independent test of the fixes, run by a model: `storage-move-to-two-copies-stalls-rows`. A regression of [the moves](long-query-keeps-ledger-open.md).
 
@@ -6,9 +6,9 @@
 
 **Cause.** The log moved while the first node was absent, to a ledger without it, whose appends need both remaining nodes.
 
-**Partial fix.** A log moves for a lacking copy only if the new ledger would have more. The script still fails, because
-`LogMover.lacksCopy` reads that number before its inspection, which waits 2 s for the paused node.
+**Fix.** A log moves for a lacking copy only if the new ledger would have more, which is checked directly before each move. A log
+that moves to two copies for another reason [soon gets its third](two-copy-log-blocks-resume.md).
 
-**Tried, not merged.** Reading `getNewEnsembleSize()` after the inspection passed the script in 2 of 2 runs. It has no unit test yet.
+**Failed attempt.** The first fix read that number before the inspection, which waits 2 s for the paused node. The node was removed meanwhile.
 
-**Test.** `LogMoveTest.keepsLedgerIfANewOneWouldHaveNoMoreCopies` covers the partial fix.
+**Tests.** `LogMoveTest.keepsLedgerIfANewOneWouldHaveNoMoreCopies` and `keepsLedgerIfANodeIsRemovedDuringTheInspection`.

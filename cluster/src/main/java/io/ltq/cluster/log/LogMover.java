@@ -36,6 +36,9 @@ import org.apache.bookkeeper.net.BookieId;
 final class LogMover {
     private static final int MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
 
+    /** Shortens the delay for a ledger on too few bookies, whose appends and recovery wait for any one that hangs. */
+    private static final int SMALL_ENSEMBLE_DELAY_DIVISOR = 8;
+
     /** The parts of the log store that a move uses. */
     record Services(
             LedgerClient client,
@@ -61,22 +64,24 @@ final class LogMover {
     }
 
     QueryLog trackLog(QueryId id, SlotLog slot, LogWriter writer) {
-        MovableLog log = new MovableLog(id, new Placement(slot, writer, clock.getNanos()), openLogs::remove);
+        MovableLog log = new MovableLog(
+                id, new Placement(slot, writer, clock.getNanos(), /* hasFailedMove= */ false), openLogs::remove);
         openLogs.add(log);
         return log;
     }
 
     void moveLogs() {
         Map<ReadHandle, List<MovableLog>> logsByLedger = openLogs.stream()
-                .filter(log -> isOlderThan(log, moveDelay))
+                .filter(log -> isOlderThan(log, getMoveDelay(log.getPlacement())))
                 .collect(Collectors.groupingBy(log -> log.getPlacement().slot().getLedger()));
         Map<Long, Long> earlierEntryIds = confirmedEntryIds;
         confirmedEntryIds = logsByLedger.keySet().stream()
                 .collect(Collectors.toMap(ReadHandle::getId, ReadHandle::getLastAddConfirmed));
         logsByLedger.forEach((ledger, logs) -> {
-            boolean lacksCopy =
-                    lacksCopy(ledger.getLedgerMetadata(), earlierEntryIds.getOrDefault(ledger.getId(), -1L));
+            int copyCount = countCopies(ledger.getLedgerMetadata(), earlierEntryIds.getOrDefault(ledger.getId(), -1L));
             for (MovableLog log : logs) {
+                // A node may have been removed during the inspection or the previous move.
+                boolean lacksCopy = copyCount < services.client().getNewEnsembleSize();
                 boolean retainsLogs = isOlderThan(log, moveDelay.multipliedBy(2))
                         && log.getPlacement().slot().retainsClosedLogs();
                 if ((lacksCopy || retainsLogs) && services.client().canCreateLedger() && openLogs.contains(log)) {
@@ -86,16 +91,25 @@ final class LogMover {
         });
     }
 
+    private Duration getMoveDelay(Placement placement) {
+        int ensembleSize = placement.slot().getLedger().getLedgerMetadata().getEnsembleSize();
+        return ensembleSize < services.client().getNewEnsembleSize() && !placement.hasFailedMove()
+                ? moveDelay.dividedBy(SMALL_ENSEMBLE_DELAY_DIVISOR)
+                : moveDelay;
+    }
+
     private boolean isOlderThan(MovableLog log, Duration age) {
         return clock.getNanos() - log.getPlacement().startNanos() >= age.toNanos();
     }
 
-    private boolean lacksCopy(LedgerMetadata ledger, long lastEntryId) {
+    /** Returns the least number of complete copies of any fragment. Waits up to 2 s for a silent bookie. */
+    private int countCopies(LedgerMetadata ledger, long lastEntryId) {
         Set<BookieId> bookies = services.registry().selectBookies(Registration::isHealthy);
-        int expectedCount = services.client().getNewEnsembleSize();
         return LogFailures.awaitResult("inspect a ledger", inspector.inspectEntries(ledger, lastEntryId, bookies))
                 .stream()
-                .anyMatch(fragment -> fragment.completeCopies().size() < expectedCount);
+                .mapToInt(fragment -> fragment.completeCopies().size())
+                .min()
+                .orElseThrow();
     }
 
     private void moveLog(MovableLog log) {
@@ -120,7 +134,7 @@ final class LogMover {
             }
         } finally {
             // The new start time also delays the repetition of a failed move, and lets the other logs go first.
-            log.finishMove(new Placement(slot, writer, clock.getNanos()));
+            log.finishMove(new Placement(slot, writer, clock.getNanos(), !slot.equals(target)));
             if (!slot.equals(target)) {
                 target.close();
             }

@@ -13,7 +13,7 @@ import java.util.function.Function;
  *
  * @param commitInterval the least mean time between group commits under load; see journal/query-log-group-commit.md
  * @param absenceTimeout how long a node may be unregistered before its ledgers are closed and its copies replaced
- * @param moveDelay how long a log stays in a ledger that lacks a copy, and half as long as in one with ended queries
+ * @param moveDelay how long a log stays in a ledger that lacks a copy; see {@link LogMover} for its multiples
  * @param maxClockStep how much of the time between two readings of the cluster clock counts toward retention
  * @param clock measures retention, {@code absenceTimeout} and the age of ledgers
  */

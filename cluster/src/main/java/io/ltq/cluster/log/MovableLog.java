@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The log of a running query, whose slot {@link LogMover} can replace without the query's noticing. Thread-safe. */
 final class MovableLog implements QueryLog {
-    /** Where the log is, since when, and the writer that its claim names. */
-    record Placement(SlotLog slot, LogWriter writer, long startNanos) {}
+    /** Where the log is and the writer that its claim names. {@code startNanos} is the time of the last move, even a failed one. */
+    record Placement(SlotLog slot, LogWriter writer, long startNanos, boolean hasFailedMove) {}
 
     private record DeferredAppend(byte[] record, CompletableFuture<Void> completion) {}
 

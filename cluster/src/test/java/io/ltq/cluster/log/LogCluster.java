@@ -121,6 +121,11 @@ final class LogCluster implements AutoCloseable {
         moveDelay = LogTuning.DEFAULT.moveDelay();
     }
 
+    /** Applies to the nodes started from now on. */
+    void setMoveDelay(Duration moveDelay) {
+        this.moveDelay = moveDelay;
+    }
+
     TestMembers getMembers() {
         return members;
     }
@@ -245,6 +250,18 @@ final class LogCluster implements AutoCloseable {
         for (String nodeId : nodeIds) {
             awaitEnsembleSize(nodeId, Math.min(copyCount, stores.size()));
         }
+    }
+
+    /** Repeats the recovery until it succeeds. */
+    QueryLogStore.RecoveredLog recoverLog(String nodeId, String queryId) {
+        BookKeeperLogStore store = getNode(nodeId);
+        return createPoller()
+                .ignoreException(CompletionException.class)
+                .until(
+                        () -> store.findWriter(queryId)
+                                .thenCompose(writer -> store.recoverRecords(queryId, writer))
+                                .join(),
+                        log -> true);
     }
 
     void awaitEnsembleSize(String nodeId, int expectedSize) {

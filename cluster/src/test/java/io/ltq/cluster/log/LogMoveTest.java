@@ -9,9 +9,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
+import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
+import io.ltq.cluster.log.metadata.Registration;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +40,41 @@ class LogMoveTest extends LogClusterTestBase {
         cluster.awaitMaintenance();
 
         assertThat(cluster.getCurrentLedger(queryId).getEnsembleSize()).isEqualTo(3);
+    }
+
+    @Test
+    void keepsLedgerIfANodeIsRemovedDuringTheInspection() throws Exception {
+        cluster.enableMoves();
+        cluster.startNodes("a", "c");
+        try (ServerSocket hungBookie = new ServerSocket(0, 50, InetAddress.getByName(LogCluster.HOST));
+                BookieRegistry registry = new BookieRegistry(cluster.getMetadata(), cluster.getMembers())) {
+            registry.registerNode(new Registration(
+                    "b", 1, "disk-b", LogCluster.HOST, hungBookie.getLocalPort(), Registration.State.WRITABLE));
+            cluster.awaitEnsembleSize("a", 3);
+            String queryId = cluster.writeLog("a", RECORDS).queryId();
+
+            cluster.advanceClock(LogTuning.DEFAULT.moveDelay());
+            // An inspection starts within 1 s and waits 2 s for b. A removal at another time must keep three copies
+            // too.
+            Thread.sleep(1500);
+            cluster.getMembers().removeNodes("b");
+            cluster.awaitMaintenance();
+
+            assertThat(cluster.getCurrentLedger(queryId).getEnsembleSize()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void addsThirdCopySoonAfterItsNodeHasReturned() throws IOException {
+        cluster.setMoveDelay(Duration.ofHours(8));
+        cluster.startNodes("a", "b");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.startNodes("c");
+
+        cluster.advanceClock(Duration.ofHours(1));
+
+        LogCluster.waitUntil(() -> cluster.getCurrentLedger(queryId).getEnsembleSize() == 3);
+        cluster.assertReadable("c", queryId, RECORDS);
     }
 
     @Test
