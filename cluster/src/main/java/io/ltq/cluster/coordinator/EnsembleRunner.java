@@ -109,8 +109,10 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             return null;
         }
         try {
-            ReplicaStatus status =
-                    new ReplicaStatus(peer.getCurrentEpoch(), database.getDataTreeLastProcessedZxid(), voting);
+            // A leader confirms a write once it is logged here, which precedes its application to the database.
+            long loggedZxid = peer.getTxnFactory() instanceof SyncingSnapshotLog log ? log.getLastSyncedZxid() : -1;
+            ReplicaStatus status = new ReplicaStatus(
+                    peer.getCurrentEpoch(), Math.max(loggedZxid, database.getDataTreeLastProcessedZxid()), voting);
             return isStable.getAsBoolean() ? status : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

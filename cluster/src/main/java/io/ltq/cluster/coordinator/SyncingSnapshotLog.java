@@ -19,6 +19,8 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  */
 final class SyncingSnapshotLog extends FileTxnSnapLog {
     private final Consumer<IOException> failureListener;
+    private volatile long lastAppendedZxid = -1;
+    private volatile long lastSyncedZxid = -1;
 
     /** {@code failureListener} learns of each failed write of the transaction log, on the writing thread. */
     SyncingSnapshotLog(Path dataDirectory, Consumer<IOException> failureListener) throws IOException {
@@ -29,17 +31,35 @@ final class SyncingSnapshotLog extends FileTxnSnapLog {
     @Override
     public boolean append(Request request) throws IOException {
         try {
-            return super.append(request);
+            boolean isAppended = super.append(request);
+            if (isAppended) {
+                lastAppendedZxid = request.getHdr().getZxid();
+            }
+            return isAppended;
         } catch (IOException e) {
             reportFailure(e);
             throw e;
         }
     }
 
+    /** Returns -1 if this process has synced no transaction since its last truncation of the log. */
+    long getLastSyncedZxid() {
+        return lastSyncedZxid;
+    }
+
+    @Override
+    public boolean truncateLog(long zxid) {
+        lastAppendedZxid = -1;
+        lastSyncedZxid = -1;
+        return super.truncateLog(zxid);
+    }
+
     @Override
     public void commit() throws IOException {
         try {
+            long zxid = lastAppendedZxid;
             super.commit();
+            lastSyncedZxid = zxid;
         } catch (IOException e) {
             reportFailure(e);
             throw e;

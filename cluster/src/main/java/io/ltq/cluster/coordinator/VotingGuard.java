@@ -1,5 +1,7 @@
 package io.ltq.cluster.coordinator;
 
+import com.google.common.collect.Comparators;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -38,10 +40,12 @@ final class VotingGuard {
             currentStatuses.remove(index);
             return;
         }
-        currentStatuses.put(index, status);
-        // Only the first answer counts: later writes were committed without this member.
-        if (respondedIndexes.add(index) && reference.isBehind(status)) {
-            reference = status;
+        respondedIndexes.add(index);
+        // Later writes were committed without this member, so they count only when another appears, which may have lost
+        // them.
+        if (currentStatuses.put(index, status) == null) {
+            ReplicaStatus longest = Collections.max(currentStatuses.values(), ReplicaStatus.LOG_ORDER);
+            reference = Comparators.max(reference, longest, ReplicaStatus.LOG_ORDER);
         }
     }
 

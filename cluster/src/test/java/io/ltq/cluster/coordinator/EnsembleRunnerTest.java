@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +34,28 @@ class EnsembleRunnerTest {
         database.clear();
         assertThat(EnsembleRunner.readStatus(peer, database, true)).isNull();
         assertThat(database.isInitialized()).isFalse();
+        database.close();
+    }
+
+    @Test
+    void reportsATransactionThatIsLoggedButNotYetApplied(@TempDir Path directory) throws IOException {
+        FileTxnSnapLog log = new SyncingSnapshotLog(directory, failure -> {});
+        ZKDatabase database = new ZKDatabase(log);
+        QuorumPeer peer = new QuorumPeer();
+        peer.setTxnFactory(log);
+        peer.setCurrentEpoch(1);
+        database.loadDataBase();
+        log.save(database.getDataTree(), database.getSessionWithTimeOuts(), true);
+
+        for (int zxid = 1; zxid <= 2; zxid++) {
+            TxnHeader header = new TxnHeader(1, 1, zxid, 0, ZooDefs.OpCode.delete);
+            database.append(new Request(1, 1, header.getType(), header, new DeleteTxn("/node"), zxid));
+        }
+        database.commit();
+        assertThat(EnsembleRunner.readStatus(peer, database, true)).isEqualTo(new ReplicaStatus(1, 2, true));
+
+        database.truncateLog(1);
+        assertThat(EnsembleRunner.readStatus(peer, database, true)).isEqualTo(new ReplicaStatus(1, 1, true));
         database.close();
     }
 }

@@ -29,6 +29,22 @@ class VotingGuardTest {
     }
 
     @Test
+    void laggingMemberDoesNotVoteWithOneThatHasLostLaterWrites() {
+        guard.recordStatus(1, null);
+        guard.recordStatus(2, new ReplicaStatus(1, 20, true));
+        // Members 1 and 2 commit up to 30, and member 1 restarts with a copy from 25.
+        ReplicaStatus current = new ReplicaStatus(1, 30, true);
+        guard.recordStatus(2, current);
+        guard.recordStatus(1, new ReplicaStatus(1, 25, false));
+        VotingGuard restartedGuard = new VotingGuard(3, 1, new ReplicaStatus(1, 25, false));
+        restartedGuard.recordStatus(0, new ReplicaStatus(1, 10, false));
+        restartedGuard.recordStatus(2, current);
+
+        assertThat(restartedGuard.mayVote()).isTrue();
+        assertThat(guard.mayVote()).isFalse();
+    }
+
+    @Test
     void onlyOneOfTwoEquallyStaleMembersVotes() {
         ReplicaStatus stale = new ReplicaStatus(1, 10, false);
         ReplicaStatus current = new ReplicaStatus(1, 20, false);
