@@ -97,6 +97,8 @@ final class ApiLayer {
                         new ProofRegistry(keys)::spendProof),
                 workers,
                 time);
+        membership.addListener(
+                () -> authenticator.recordIssuers(membership.getPolicy().issuers()));
         resources.<AutoCloseable>addResource(server::stopListening);
     }
 

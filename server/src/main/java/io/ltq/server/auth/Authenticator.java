@@ -35,6 +35,7 @@ public final class Authenticator {
     private final ProofVerifier proofs;
     private final Set<String> operators = new HashSet<>();
     private volatile TrustedIssuers trustedIssuers;
+    private volatile boolean hasHadIssuer;
 
     /** Signatures are verified on {@code workers}. */
     public Authenticator(AuthConfig config, ClusterServices cluster, Executor workers, TimeSource time) {
@@ -44,6 +45,7 @@ public final class Authenticator {
         tokens = new TokenVerifier(config, cluster.lookups(), workers, time);
         proofs = new ProofVerifier(config.baseUrls(), time);
         trustedIssuers = new TrustedIssuers(cluster.issuers().get());
+        hasHadIssuer = !config.issuers().isEmpty();
         for (String operator : config.operators()) {
             String[] issuerAndSubject = operator.split(" ", 2);
             operators.add(TrustedIssuers.formatUser(issuerAndSubject[0], issuerAndSubject[1]));
@@ -56,13 +58,12 @@ public final class Authenticator {
     }
 
     /**
-     * Identifies the sender. A node that neither has nor was started with an issuer ignores tokens. One whose last issuer
+     * Identifies the sender. A node that has had no issuer since its start ignores tokens. One whose last issuer
      * was removed refuses them, so that a change of the policy cannot open the cluster to everyone.
      */
     public CompletableFuture<Identity> authenticateUser(AuthRequest request) {
         TrustedIssuers issuers = getTrustedIssuers();
-        if ((issuers.getValues().isEmpty() && config.issuers().isEmpty())
-                || (request.authorization() == null && config.allowAnonymous())) {
+        if (!hasHadIssuer || (request.authorization() == null && config.allowAnonymous())) {
             return CompletableFuture.completedFuture(Identity.ANONYMOUS);
         }
         String bearerToken = request.findToken("Bearer");
@@ -132,8 +133,16 @@ public final class Authenticator {
                 .thenApply(unused -> identity);
     }
 
+    /** Must be called after each change of the policy, since no request need arrive before the next change. */
+    public void recordIssuers(List<String> values) {
+        if (!values.isEmpty()) {
+            hasHadIssuer = true;
+        }
+    }
+
     private TrustedIssuers getTrustedIssuers() {
         List<String> values = cluster.issuers().get();
+        recordIssuers(values);
         TrustedIssuers issuers = trustedIssuers;
         if (!values.equals(issuers.getValues())) {
             issuers = new TrustedIssuers(values);
