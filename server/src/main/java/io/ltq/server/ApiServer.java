@@ -34,7 +34,9 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.CorsHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -93,14 +95,36 @@ final class ApiServer implements AutoCloseable {
         deployServers(() -> context -> startServer(createForwardOptions(), createForwardRouter(), routes));
     }
 
+    /** Fails if the ports or the TLS files of {@code config} are unusable, so that such a node never joins the cluster. */
+    static void checkConfig(ApiConfig config) throws IOException {
+        ApiConfig.TlsFiles files = config.tlsFiles();
+        if (files != null) {
+            Vertx fileReader = Vertx.vertx(new VertxOptions()
+                    .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+            try {
+                TlsOptions.requireMatchingKey(fileReader, files.certificateFile(), files.keyFile());
+            } finally {
+                fileReader.close().await();
+            }
+        }
+        try {
+            for (int port : List.of(config.port(), config.forwardPort())) {
+                new ServerSocket(port, 1, InetAddress.getByName(config.bindAddress())).close();
+            }
+        } catch (IOException exception) {
+            throw createBindFailure(config, exception);
+        }
+    }
+
+    private static IOException createBindFailure(ApiConfig config, Throwable cause) {
+        return new IOException(
+                "cannot serve the API on " + config.bindAddress() + ", ports " + config.port() + " and "
+                        + config.forwardPort() + ": " + cause.getMessage(),
+                cause);
+    }
+
     /** Blocks until the public port is bound. */
     void listenToClients(Consumer<Router> routes) throws IOException {
-        if (config.tlsFiles() != null) {
-            TlsOptions.requireMatchingKey(
-                    vertx,
-                    config.tlsFiles().certificateFile(),
-                    config.tlsFiles().keyFile());
-        }
         deployServers(() -> context -> startServer(createPublicOptions(), createPublicRouter(), routes));
     }
 
@@ -111,11 +135,7 @@ final class ApiServer implements AutoCloseable {
                     .toCompletableFuture()
                     .join();
         } catch (CompletionException exception) {
-            throw new IOException(
-                    "cannot serve the API on " + config.bindAddress() + ", ports " + config.port() + " and "
-                            + config.forwardPort() + ": "
-                            + Failures.unwrapFailure(exception).getMessage(),
-                    exception);
+            throw createBindFailure(config, Failures.unwrapFailure(exception));
         }
     }
 

@@ -90,6 +90,7 @@ final class Node implements AutoCloseable {
                 logStore::isReady,
                 metrics.getRegistry(),
                 resources);
+        logStore.pauseRetentionWhile(() -> !api.keys.hasCaughtUp());
         api.admission.addLoadListener(config.self(), membership::reportLoads);
         bindMetrics(metrics, logStore);
         ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics, logStore));
@@ -117,6 +118,7 @@ final class Node implements AutoCloseable {
 
     /** Blocks until the node has joined the cluster and serves its API. */
     static Node start(NodeConfig config) throws IOException {
+        ApiServer.checkConfig(config.api());
         ResourceStack resources = new ResourceStack();
         try {
             return new Node(config, resources);

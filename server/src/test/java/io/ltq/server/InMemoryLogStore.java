@@ -25,6 +25,11 @@ public class InMemoryLogStore implements QueryLogStore {
         private LogWriter writer;
         private boolean fenced;
         private long appendedAtNanos;
+        private Duration retention = Duration.ZERO;
+
+        synchronized void setRetention(Duration retention) {
+            this.retention = retention;
+        }
 
         /** Lowers the reported age, as the cluster clock may. */
         synchronized void underestimateAge(Duration error) {
@@ -63,7 +68,9 @@ public class InMemoryLogStore implements QueryLogStore {
         return accessLog(queryId, log -> {
             log.fenced |= log.writer.equals(writer);
             return new RecoveredLog(
-                    List.copyOf(log.records), Duration.ofNanos(nanoClock.getAsLong() - log.appendedAtNanos));
+                    List.copyOf(log.records),
+                    Duration.ofNanos(nanoClock.getAsLong() - log.appendedAtNanos),
+                    log.retention);
         });
     }
 

@@ -290,6 +290,20 @@ class QueryRoutingTest {
     }
 
     @Test
+    void servesAResultForTheRetentionUnderWhichItWasAccepted() {
+        Reply original = executor.client().runQuery(selectValues("3"));
+        await().until(() -> executor.localQueries().listRunningQueries().isEmpty());
+        cluster.setLogRetention(original.getJson().path("id").asText(), TestCluster.RETENTION.multipliedBy(2));
+        cluster.members.remove(executor.member());
+
+        cluster.clock.advanceTime(TestCluster.RETENTION);
+        assertThat(peer.client().get(original.getHeader("Location")).status()).isEqualTo(200);
+
+        cluster.clock.advanceTime(TestCluster.RETENTION);
+        peer.client().get(original.getHeader("Location")).assertProblem(ErrorCode.QUERY_NOT_FOUND, "retention");
+    }
+
+    @Test
     void takesTheAgeOfAnEndedQueryFromItsLogAfterAnOutage() {
         Reply original = executor.client().runQuery(selectValues("3"));
         await().until(() -> executor.localQueries().listRunningQueries().isEmpty());

@@ -155,6 +155,10 @@ final class TestCluster implements AutoCloseable {
         members.add(new Member("unreachable", 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port));
     }
 
+    void setLogRetention(String queryId, Duration retention) {
+        logs.get(queryId).setRetention(retention);
+    }
+
     void underestimateLogAge(String queryId, Duration error) {
         logs.get(queryId).underestimateAge(error);
     }

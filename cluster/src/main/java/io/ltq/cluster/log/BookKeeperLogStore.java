@@ -1,6 +1,7 @@
 package io.ltq.cluster.log;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.ltq.api.ErrorCode;
@@ -42,13 +43,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +83,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     private final LedgerRepair repair;
     private final WriteCounters writeCounters = new WriteCounters();
     private final LongAdder claimCount = new LongAdder();
+    private volatile BooleanSupplier isStarting = () -> false;
 
     private BookKeeperLogStore(
             LogStoreConfig config, MetadataStore store, MemberFilter members, LogTuning tuning, Closer resources)
@@ -142,7 +148,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         repeatAsMember("retention", () -> {
             assigned.refreshLedgers();
             // After the refresh, so that a suspension of this machine cannot date a ledger before its state was read.
-            clusterClock.synchronizeClock();
+            if (isStarting.getAsBoolean()) {
+                clusterClock.observeClock();
+            } else {
+                clusterClock.synchronizeClock();
+            }
             retention.expireLedgers(assigned.getLedgers());
             claims.deleteExpiredClaims(assigned::isAssigned);
         });
@@ -157,7 +167,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     }
 
     /**
-     * Checks the directory and the port, and starts the client without waiting for other nodes; see {@link #isReady}.
+     * Checks the directory and the port, and starts the client. Waits for the coordinators but not for other nodes; see {@link #isReady}.
      * The store changes no log and no record of a disk until {@code members} includes this process.
      *
      * @param zooKeeper a started client, which the store does not close
@@ -168,6 +178,24 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     }
 
     static BookKeeperLogStore start(
+            LogStoreConfig config, CuratorFramework zooKeeper, MemberFilter members, LogTuning tuning)
+            throws IOException {
+        while (true) {
+            try {
+                return createStore(config, zooKeeper, members, tuning);
+            } catch (LtqException e) {
+                Throwable cause = Throwables.getRootCause(e);
+                if (!(cause instanceof KeeperException.ConnectionLossException
+                        || cause instanceof KeeperException.SessionExpiredException
+                        || cause instanceof TimeoutException)) {
+                    throw e;
+                }
+                LOG.warn("{}; its start is retried", e.getMessage());
+            }
+        }
+    }
+
+    private static BookKeeperLogStore createStore(
             LogStoreConfig config, CuratorFramework zooKeeper, MemberFilter members, LogTuning tuning)
             throws IOException {
         Closer resources = Closer.create();
@@ -190,6 +218,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         } catch (UncheckedIOException | LtqException e) {
             LOG.warn("{}; the start of the bookie is retried", e.getMessage());
         }
+    }
+
+    /** Keeps this node from counting time toward the retention of any log while {@code isStarting} holds. */
+    public void pauseRetentionWhile(BooleanSupplier isStarting) {
+        this.isStarting = isStarting;
     }
 
     private boolean isMember() {
@@ -250,12 +283,14 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         }
         boolean isOwnLog = writer.isProcess(config.nodeId(), config.incarnation());
         LogContent content = reader.recoverRecords(claim.location(), isOwnLog, sizeListener);
-        Duration outages = LedgerAttributes.measureOutages(claims.readLedger(claim.location()), clusterClock);
+        LedgerMetadata ledger = claims.readLedger(claim.location());
+        Duration outages = LedgerAttributes.measureOutages(ledger, clusterClock);
         return new RecoveredLog(
                 content.records(),
                 Comparators.max(
                         Duration.ZERO,
-                        clusterClock.measureAge(content.timestampMillis()).minus(outages)));
+                        clusterClock.measureAge(content.timestampMillis()).minus(outages)),
+                LedgerAttributes.getRetention(ledger, Duration.ZERO));
     }
 
     private WritableLog takeOverLog(QueryId id, LogWriter writer) {

@@ -22,8 +22,9 @@ public interface QueryLogStore {
      *
      * @param age a lower bound of the time since the last record was written, without the outages in which
      *     the log could not be read. No wall clock affects it.
+     * @param retention the longest retention of the nodes that have written the log; zero if it is unknown
      */
-    record RecoveredLog(List<byte[]> records, Duration age) {}
+    record RecoveredLog(List<byte[]> records, Duration age, Duration retention) {}
 
     /** The process that last had the right to write a log; {@code generation} counts the claims so far. */
     record LogWriter(String nodeId, long incarnation, int generation) {

@@ -81,6 +81,7 @@ class NonMemberTest extends LogClusterTestBase {
 
         for (String queryId : queryIds) {
             assertThat(cluster.getNode("a").readRecords(queryId).join()).containsExactlyElementsOf(RECORDS);
+            assertThat(cluster.recoverLog("a", queryId).retention()).hasHours(1);
         }
     }
 }

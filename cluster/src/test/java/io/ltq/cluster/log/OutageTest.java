@@ -3,11 +3,13 @@ package io.ltq.cluster.log;
 import static io.ltq.cluster.log.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.ClusterClock;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Time in which a query cannot be resumed does not count toward its retention. */
@@ -29,6 +31,37 @@ class OutageTest extends LogClusterTestBase {
         assertThat(log.age()).isLessThan(LogCluster.RETENTION);
         cluster.advanceClockUntil(
                 Duration.ofSeconds(10), () -> cluster.findFirstLedger(queryId).isEmpty());
+    }
+
+    @Test
+    void recordsOutageOfOpenLedgerFromBeforeItsDetection() throws IOException {
+        cluster.startNodes("a", "b", "c");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.stopNodes("b");
+        // The writer stays registered, so no node closes its ledger.
+        cluster.getMembers().removeNodes("a");
+
+        waitUntil(() -> LedgerAttributes.findOutageStart(cluster.getCurrentLedger(queryId))
+                .isPresent());
+
+        LedgerMetadata ledger = cluster.getCurrentLedger(queryId);
+        assertThat(ledger.getState()).isEqualTo(LedgerMetadata.State.OPEN);
+        assertThat(LedgerAttributes.measureOutages(ledger, createClock(new AtomicLong())))
+                .isGreaterThan(ClusterTimes.COORDINATOR_TIMEOUT);
+    }
+
+    @Test
+    void clockStandsStillUntilANodeServes() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.startNodes("a");
+        cluster.getNode("a").pauseRetentionWhile(() -> true);
+        cluster.awaitMaintenance();
+
+        cluster.advanceClock(Duration.ofHours(1));
+        cluster.awaitMaintenance();
+
+        assertThat(createClock(new AtomicLong()).createTimestamp())
+                .isLessThan(Duration.ofHours(1).toMillis());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.ltq.server.directory;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
@@ -110,8 +111,9 @@ public final class LocalQueries {
      * Caches a query that was read from its log, if it has ended. Returns false if it is past retention.
      *
      * @param logAge a lower bound of the time since the last record of the log
+     * @param logRetention the retention under which the query was accepted, which a lower one of this node does not shorten
      */
-    synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration logAge) {
+    synchronized boolean retainLoggedQuery(QueryLocation.Local location, Duration logAge, Duration logRetention) {
         QueryHandle query = location.query();
         // The log does not say when an interrupted query lost its node, so that query expires with its log.
         if (query.isAbandoned()) {
@@ -119,7 +121,7 @@ public final class LocalQueries {
         }
         Long endNanos = endNanosById.getIfPresent(query.getAccepted().id());
         Duration age = endNanos == null ? logAge : Duration.ofNanos(time.getNanos() - endNanos);
-        long lifetimeNanos = retention.minus(age).toNanos();
+        long lifetimeNanos = Comparators.max(retention, logRetention).minus(age).toNanos();
         if (lifetimeNanos > 0) {
             addEndedQuery(location, lifetimeNanos);
         }

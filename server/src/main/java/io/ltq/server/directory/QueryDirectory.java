@@ -137,7 +137,8 @@ public final class QueryDirectory {
         QueryHandle query = memory.readQuery(log.records());
         QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
 
-        if (!localQueries.retainLoggedQuery(logged, log.age()) || !isOwnedBy(query, lookup.identity())) {
+        if (!localQueries.retainLoggedQuery(logged, log.age(), log.retention())
+                || !isOwnedBy(query, lookup.identity())) {
             throw createNotFound();
         }
         if (!query.isAbandoned() || lookup.intent() instanceof QueryIntent.Read) {

@@ -87,7 +87,12 @@ public final class LedgerRepair {
         }
     }
 
-    /** Returns up to {@code copyCount} running bookies that have or can receive a copy, the present holders first. */
+    /** The ledger's writer may have had a higher {@code copyCount} than this node. */
+    private int countExpectedCopies(LedgerMetadata ledger) {
+        return Math.max(copyCount, ledger.getEnsembleSize());
+    }
+
+    /** Returns up to the expected number of running bookies that have or can receive a copy, the present holders first. */
     private List<BookieId> chooseTargets(LedgerMetadata ledger, Set<BookieId> running, Set<BookieId> writable) {
         List<BookieId> spares = new ArrayList<>(writable);
         Collections.shuffle(spares);
@@ -95,13 +100,13 @@ public final class LedgerRepair {
                 listBookies(ledger).stream().filter(isVerified(ledger) ? running::contains : writable::contains);
         return Stream.concat(holders, spares.stream())
                 .distinct()
-                .limit(copyCount)
+                .limit(countExpectedCopies(ledger))
                 .toList();
     }
 
     private void repairLedger(LedgerMetadata ledger, Version version, List<BookieId> targets) {
         List<BookieId> holders = listBookies(ledger);
-        boolean isComplete = targets.size() == copyCount;
+        boolean isComplete = targets.size() == countExpectedCopies(ledger);
         if (holders.containsAll(targets) && (isVerified(ledger) || !isComplete)) {
             return;
         }
@@ -110,7 +115,7 @@ public final class LedgerRepair {
                 .sum();
         List<BookieId> ensemble = Stream.concat(targets.stream(), holders.stream())
                 .distinct()
-                .limit(copyCount)
+                .limit(countExpectedCopies(ledger))
                 .toList();
         if (catalog.updateLedger(replaceEnsemble(ledger, ensemble, isComplete), version)
                         .isPresent()

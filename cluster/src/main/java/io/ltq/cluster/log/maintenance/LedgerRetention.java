@@ -28,6 +28,9 @@ public final class LedgerRetention {
     /** Bounds how long private rows stay on the disks for a node that never returns. */
     private static final Duration MAX_OUTAGE = Duration.ofDays(1);
 
+    /** A crashed node stays registered for 6 s and a hung disk counts for 10 s. Each is then noticed within two polls. */
+    private static final Duration MAX_DETECTION_DELAY = Duration.ofSeconds(12);
+
     private final LedgerClient client;
     private final LedgerCatalog catalog;
     private final BookieRegistry registry;
@@ -61,9 +64,7 @@ public final class LedgerRetention {
         recoverOrphans(
                 ledgers.stream().map(Versioned::getValue).filter(this::isOrphan).toList());
         OutageDetector outages = new OutageDetector(registry.listMembers(), config.copyCount(), currentDisks);
-        ledgers.stream()
-                .filter(ledger -> ledger.getValue().getState() != LedgerMetadata.State.OPEN)
-                .forEach(ledger -> expireLedger(ledger, outages.hasOutage(ledger.getValue())));
+        ledgers.forEach(ledger -> expireLedger(ledger, outages));
     }
 
     /** A recovery that fails is repeated by a later call. */
@@ -76,25 +77,42 @@ public final class LedgerRetention {
                 .forEach(client::recoverLedger);
     }
 
-    /** The period starts again when a fenced ledger is closed, since only then can its queries be resumed. */
-    private void expireLedger(Versioned<LedgerMetadata> versioned, boolean hasOutage) {
+    /**
+     * The period starts again when a fenced ledger is closed, since only then can its queries be resumed. An open ledger
+     * does not expire, but its ended queries do, so its outages are recorded too.
+     */
+    private void expireLedger(Versioned<LedgerMetadata> versioned, OutageDetector outages) {
         LedgerMetadata ledger = versioned.getValue();
+        boolean hasOutage = outages.hasOutage(ledger);
         OptionalLong timestamp = LedgerAttributes.findStateTimestamp(ledger);
-        if (timestamp.isEmpty()) {
-            catalog.updateLedger(
-                    LedgerAttributes.withStateTimestamp(
-                            LedgerAttributes.withOutageEnded(ledger, clusterClock), clusterClock.createTimestamp()),
-                    versioned.getVersion());
+        if (timestamp.isEmpty() && ledger.getState() != LedgerMetadata.State.OPEN) {
+            catalog.updateLedger(restartPeriod(ledger), versioned.getVersion());
         } else if (hasOutage != LedgerAttributes.findOutageStart(ledger).isPresent()) {
             catalog.updateLedger(
                     hasOutage
-                            ? LedgerAttributes.withOutageStart(ledger, clusterClock.createTimestamp())
+                            ? LedgerAttributes.withOutageStart(ledger, estimateOutageStart(ledger, outages))
                             : LedgerAttributes.withOutageEnded(ledger, clusterClock),
                     versioned.getVersion());
-        } else if (clusterClock.measureAge(timestamp.getAsLong()).compareTo(getLifetime(ledger, hasOutage)) >= 0) {
+        } else if (timestamp.isPresent()
+                && clusterClock.measureAge(timestamp.getAsLong()).compareTo(getLifetime(ledger, hasOutage)) >= 0) {
             catalog.deleteLedger(ledger.getLedgerId(), versioned.getVersion());
             deletedLedgerCount.increment();
         }
+    }
+
+    /** An outage in progress continues from the new timestamp, so that none of it is counted twice or not at all. */
+    private LedgerMetadata restartPeriod(LedgerMetadata ledger) {
+        long nowMillis = clusterClock.createTimestamp();
+        LedgerMetadata restarted =
+                LedgerAttributes.withStateTimestamp(LedgerAttributes.withOutageEnded(ledger, clusterClock), nowMillis);
+        return LedgerAttributes.findOutageStart(ledger).isPresent()
+                ? LedgerAttributes.withOutageStart(restarted, nowMillis)
+                : restarted;
+    }
+
+    /** A recovery that lacks one bookie usually succeeds at once, so only a certain outage is dated back. */
+    private long estimateOutageStart(LedgerMetadata ledger, OutageDetector outages) {
+        return clusterClock.createTimestamp() - (outages.isUnreadable(ledger) ? MAX_DETECTION_DELAY.toMillis() : 0);
     }
 
     private Duration getLifetime(LedgerMetadata ledger, boolean hasOutage) {

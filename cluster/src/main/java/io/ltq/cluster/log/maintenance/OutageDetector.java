@@ -39,21 +39,24 @@ final class OutageDetector {
                         .keySet());
     }
 
+    /** A recovery can need every bookie. */
     boolean hasOutage(LedgerMetadata ledger) {
-        return hasTooFewMembers
-                || ledger.getAllEnsembles().values().stream()
-                        .anyMatch(ensemble -> ensemble.stream()
-                                                .filter(runningBookies::contains)
-                                                .count()
-                                        < countRequiredBookies(ledger)
-                                && !Collections.disjoint(ensemble, missingDisks.get()));
+        return isUnreadable(ledger)
+                || (ledger.getState() == LedgerMetadata.State.IN_RECOVERY
+                        && awaitsBookies(ledger, ledger.getEnsembleSize()));
     }
 
-    /** A recovery can need every bookie, and an entry of an unverified ledger may be on an ack quorum only. */
-    private static int countRequiredBookies(LedgerMetadata ledger) {
-        if (!ledger.isClosed()) {
-            return ledger.getEnsembleSize();
-        }
-        return LedgerAttributes.isVerified(ledger) ? 1 : ledger.getEnsembleSize() - ledger.getAckQuorumSize() + 1;
+    /** Returns whether even the ended queries wait. An entry of an unverified ledger may be on an ack quorum only. */
+    boolean isUnreadable(LedgerMetadata ledger) {
+        int requiredCount =
+                LedgerAttributes.isVerified(ledger) ? 1 : ledger.getEnsembleSize() - ledger.getAckQuorumSize() + 1;
+        return hasTooFewMembers || awaitsBookies(ledger, requiredCount);
+    }
+
+    private boolean awaitsBookies(LedgerMetadata ledger, int requiredCount) {
+        return ledger.getAllEnsembles().values().stream()
+                .anyMatch(ensemble ->
+                        ensemble.stream().filter(runningBookies::contains).count() < requiredCount
+                                && !Collections.disjoint(ensemble, missingDisks.get()));
     }
 }

@@ -14,7 +14,7 @@ import org.apache.zookeeper.CreateMode;
  * <p>Invariant: {@link #measureAge} of a {@link #createTimestamp} never exceeds the real time between the two calls, on
  * any two nodes. The clock stands still while no member reaches the coordinators, so an outage expires nothing. See journal/retention.md.
  *
- * <p>Thread-safe. One thread calls {@link #synchronizeClock}, which blocks.
+ * <p>Thread-safe. One thread calls {@link #synchronizeClock} and {@link #observeClock}, which block.
  */
 public final class ClusterClock {
     private static final String PATH = "/clock";
@@ -71,6 +71,15 @@ public final class ClusterClock {
         } else {
             advanceCount(current, measureStep(previous, current.localEndMillis()))
                     .ifPresent(written -> recordObservation(written, written.localStartMillis()));
+        }
+    }
+
+    /** Reads the count, and leaves it to other nodes to advance it. */
+    public void observeClock() {
+        Observation previous = latest;
+        Observation current = readCount();
+        if (current.version() != previous.version()) {
+            recordObservation(current, previous.localStartMillis());
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.cluster.log.metadata.Registration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,5 +34,27 @@ class OutageDetectorTest {
                 () -> members.stream().collect(Collectors.toMap(Registration::bookieId, Registration::nodeId)));
 
         assertThat(detector.hasOutage(ledger)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, true"})
+    void needsEveryBookieOnlyForARecovery(boolean isInRecovery, boolean expected) {
+        List<Registration> nodes = Stream.of("a", "b", "c")
+                .map(id -> new Registration(id, 1, "disk-" + id, id, 1, Registration.State.WRITABLE))
+                .toList();
+        LedgerMetadataBuilder ledger = LedgerMetadataBuilder.create()
+                .withId(1)
+                .withEnsembleSize(3)
+                .withWriteQuorumSize(3)
+                .withAckQuorumSize(2)
+                .newEnsembleEntry(0, nodes.stream().map(Registration::bookieId).toList());
+
+        OutageDetector detector = new OutageDetector(
+                nodes.subList(0, 2),
+                3,
+                () -> nodes.stream().collect(Collectors.toMap(Registration::bookieId, Registration::nodeId)));
+
+        assertThat(detector.hasOutage((isInRecovery ? ledger.withInRecoveryState() : ledger).build()))
+                .isEqualTo(expected);
     }
 }
