@@ -45,6 +45,7 @@ class EnsembleRunnerTest {
         peer.setTxnFactory(log);
         peer.setCurrentEpoch(1);
         database.loadDataBase();
+        database.setlastProcessedZxid(0);
         log.save(database.getDataTree(), database.getSessionWithTimeOuts(), true);
 
         for (int zxid = 1; zxid <= 2; zxid++) {

@@ -46,7 +46,7 @@ class LogMoveTest extends LogClusterTestBase {
     void keepsLedgerIfANodeIsRemovedDuringTheInspection() throws Exception {
         cluster.enableMoves();
         cluster.startNodes("a", "c");
-        try (ServerSocket hungBookie = new ServerSocket(0, 50, InetAddress.getByName(LogCluster.HOST));
+        try (ServerSocket hungBookie = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 BookieRegistry registry = new BookieRegistry(cluster.getMetadata(), cluster.getMembers())) {
             registry.registerNode(new Registration(
                     "b", 1, "disk-b", LogCluster.HOST, hungBookie.getLocalPort(), Registration.State.WRITABLE));
