@@ -1,13 +1,13 @@
 # Overload degrades accepted queries instead of giving `busy` (open)
 
 **Found by** independent tests of load and of values, run by models. Scripts: `load-costly-join-burst`, `load-large-document-burst`,
-`load-cold-keyed-queries`, `values-busy-query-runs`.
+`load-cold-keyed-queries`.
 
 **How it shows.** The accepted queries of a new, costly template take 7-20 times as long as on an idle cluster. Cold nodes answer small
-keyed queries late. A forwarded query can run although its client gets `busy`.
+keyed queries late.
 
 **Causes.** A computation is assumed to take 0.1 s until one has ended, and its first 0.1 s are prepaid, so the bucket admits about
-nine a second whatever they cost. Parsing counts as no computation. After a peer's silence, the local `busy` is passed on.
+nine a second whatever they cost. Parsing counts as no computation.
 
 **Attempt, not merged.** All runs had three nodes and the client on four cores, half of what the scripts ask for, once each.
 

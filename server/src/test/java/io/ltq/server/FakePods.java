@@ -30,6 +30,9 @@ final class FakePods implements DocumentFetcher {
     /** Further bodies, by their path. */
     final Map<String, String> documents = new ConcurrentHashMap<>();
 
+    /** Blocks the opening of sessions, which precedes a query's acceptance. */
+    volatile CompletableFuture<Void> sessionGate = CompletableFuture.completedFuture(null);
+
     volatile long faultDelayNanos;
     final List<FetchContext> contexts = new CopyOnWriteArrayList<>();
     final List<PodCredential> updatedCredentials = new CopyOnWriteArrayList<>();
@@ -42,6 +45,7 @@ final class FakePods implements DocumentFetcher {
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener) {
         contexts.add(context);
+        sessionGate.join();
         return new FetchSession() {
             @Override
             public void requestDocument(int requestId, String url, FetchPriority priority) {

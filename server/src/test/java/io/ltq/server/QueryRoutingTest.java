@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterCertificates;
@@ -22,6 +23,9 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -361,6 +365,49 @@ class QueryRoutingTest {
         cluster.pods.releaseHeldDocument();
         assertLastRowAndEnd(resume.join());
         running.awaitEvent("end");
+    }
+
+    @Test
+    void answersUnavailableInsteadOfBusyIfSilentPeerMayRunTheQuery() {
+        executor.client().startHeldQuery(null);
+        cluster.membersWithoutMemory.add(executor.member());
+        await().until(() -> executor.client().runQuery(selectValues("1")).status() == 429);
+        int port = vertx.createHttpServer()
+                .requestHandler(request -> {})
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
+        Member silent = new Member("silent", 1, "127.0.0.1", 0, port, "unused");
+        cluster.members.add(silent);
+        cluster.peerLoads.put(
+                silent,
+                new PeerLoad(
+                        new LoadReport(0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
+
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() != 429)
+                .assertProblem(ErrorCode.UNAVAILABLE, "silent");
+    }
+
+    @Test
+    void cancelsQueryWithoutKeyWhoseClientDisconnectsBeforeAcceptance() throws IOException {
+        cluster.pods.sessionGate = new CompletableFuture<>();
+        byte[] body = Json.encodeValue(selectValues("held").build());
+        URI url = URI.create(executor.client().baseUrl());
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            String head =
+                    "POST /v1/queries HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(executor.client().token(), body.length);
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+            socket.getOutputStream().write(body);
+            await().atMost(Duration.ofSeconds(30)).until(() -> !cluster.pods.contexts.isEmpty());
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        } finally {
+            cluster.pods.sessionGate.complete(null);
+        }
+
+        await().atMost(Duration.ofSeconds(30)).until(executor.service()::isIdle);
     }
 
     @Test

@@ -29,6 +29,7 @@ final class ForwardedCall {
     private final Membership membership;
     private final Promise<Void> completion = Promise.promise();
     private long readDeadlineNanos;
+    private boolean mayHaveEffect;
     private boolean relaying;
     private boolean paused;
 
@@ -49,6 +50,7 @@ final class ForwardedCall {
                 // Vert.x counts a stream that is reset before its headers as open forever.
                 request.setChunked(true).writeHead();
             } else {
+                mayHaveEffect = true;
                 request.send(call.getBody())
                         .onSuccess(this::relayBody)
                         .onFailure(failure -> failAttempt("closed the connection"));
@@ -60,6 +62,7 @@ final class ForwardedCall {
 
     private void relayBody(HttpClientResponse upstream) {
         upstream.exceptionHandler(failure -> failAttempt("closed the connection"));
+        mayHaveEffect = upstream.statusCode() != ErrorCode.BUSY.getHttpStatus();
         String releasedQueryId = upstream.getHeader(QueryReleasedException.HEADER);
         if (releasedQueryId != null) {
             completion.tryFail(new QueryReleasedException(releasedQueryId));
@@ -113,8 +116,11 @@ final class ForwardedCall {
 
     private void failAttempt(String reason) {
         if (!completion.future().isComplete()) {
-            completion.tryFail(new LtqException(
-                    ErrorCode.UNAVAILABLE, "node " + member.nodeId() + " " + reason + "; retry on any node"));
+            String detail = "node " + member.nodeId() + " " + reason + "; retry on any node";
+            completion.tryFail(
+                    mayHaveEffect
+                            ? new IndeterminateCallException(detail)
+                            : new LtqException(ErrorCode.UNAVAILABLE, detail));
         }
     }
 }

@@ -79,7 +79,13 @@ public final class QueryEndpoints {
                         call.decodeJson(QueryRequest.class),
                         IdReservation.NONE,
                         TAKEOVER_TIMEOUT,
-                        responder));
+                        query -> {
+                            // Without a key, only this response could reveal the id.
+                            if (!call.isUnanswered()) {
+                                query.cancelQuery();
+                            }
+                            return responder.apply(query);
+                        }));
     }
 
     private Future<?> resumeQuery(ApiCall call) {

@@ -1,22 +1,25 @@
 package io.ltq.server.queries;
 
+import io.ltq.api.ErrorCode;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.Member;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.Submission;
 import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.IdReservation;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
+import io.ltq.server.http.IndeterminateCallException;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a new query on a much less loaded node, else on this one if it has room, else answers {@code busy}. Thread-safe. */
 public final class QuerySubmitter {
@@ -63,43 +66,84 @@ public final class QuerySubmitter {
             IdReservation reservation,
             Duration headerTimeout,
             Function<QueryHandle, Future<Void>> responder) {
-        Submission submission =
-                Submission.of(Objects.requireNonNullElseGet(identity.user(), call::getClientAddress), request);
-        Supplier<Future<?>> localSubmission = () -> call.retryWhileUnavailable(
-                readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
-                () -> startQuery(call, identity, request, reservation, submission)
-                        .compose(responder));
-        Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);
-        if (peer == null) {
-            return localSubmission.get();
-        }
-        return forwarder
-                .forwardCall(call, peer, headerTimeout)
-                .recover(failure ->
-                        call.isUnanswered() ? localSubmission.get().mapEmpty() : Future.failedFuture(failure));
+        return new SubmissionCall(call, identity, request, reservation, responder).submitQuery(headerTimeout);
     }
 
-    private Future<QueryHandle> startQuery(
-            ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
-        readiness.requireReady();
-        if (!admission.containsTemplate(submission)) {
-            AtomicBoolean isOpen = new AtomicBoolean(true);
-            call.addCloseListener(() -> isOpen.set(false));
-            return call.adaptFuture(launcher.prepareQuery(request, submission.user(), isOpen::get))
-                    .compose(prepared -> {
-                        admission.addTemplate(submission, prepared);
-                        return admitQuery(call, identity, request, reservation, submission);
+    /** The attempts to start the query of one call. Confined to the call's event loop. */
+    private final class SubmissionCall {
+        private final ApiCall call;
+        private final Identity identity;
+        private final QueryRequest request;
+        private final IdReservation reservation;
+        private final Function<QueryHandle, Future<Void>> responder;
+        private final Submission submission;
+
+        /** The failure of an attempt that may have sent requests. It replaces a later {@code busy}, which means that nothing ran. */
+        private @Nullable Throwable indeterminateFailure;
+
+        SubmissionCall(
+                ApiCall call,
+                Identity identity,
+                QueryRequest request,
+                IdReservation reservation,
+                Function<QueryHandle, Future<Void>> responder) {
+            this.call = call;
+            this.identity = identity;
+            this.request = request;
+            this.reservation = reservation;
+            this.responder = responder;
+            submission = Submission.of(Objects.requireNonNullElseGet(identity.user(), call::getClientAddress), request);
+        }
+
+        Future<Void> submitQuery(Duration headerTimeout) {
+            Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);
+            if (peer == null) {
+                return submitLocally();
+            }
+            return forwarder.forwardCall(call, peer, headerTimeout).recover(failure -> {
+                if (failure instanceof IndeterminateCallException) {
+                    indeterminateFailure = failure;
+                }
+                return call.isUnanswered() ? submitLocally() : Future.failedFuture(failure);
+            });
+        }
+
+        private Future<Void> submitLocally() {
+            return call.retryWhileUnavailable(
+                            readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
+                            () -> startQuery().compose(responder))
+                    .<Void>mapEmpty()
+                    .recover(failure -> Future.failedFuture(
+                            indeterminateFailure != null && Failures.hasCode(failure, ErrorCode.BUSY)
+                                    ? indeterminateFailure
+                                    : failure));
+        }
+
+        private Future<QueryHandle> startQuery() {
+            readiness.requireReady();
+            if (!admission.containsTemplate(submission)) {
+                AtomicBoolean isOpen = new AtomicBoolean(true);
+                call.addCloseListener(() -> isOpen.set(false));
+                return call.adaptFuture(launcher.prepareQuery(request, submission.user(), isOpen::get))
+                        .compose(prepared -> {
+                            admission.addTemplate(submission, prepared);
+                            return admitQuery();
+                        });
+            }
+            return admitQuery();
+        }
+
+        private Future<QueryHandle> admitQuery() {
+            if (admission.isAwaitingEstimate(submission) && call.mayRetry(AdmissionController.getEstimateTimeout())) {
+                return call.awaitRetryInterval().compose(unused -> startQuery());
+            }
+            return call.adaptFuture(
+                            launcher.startQuery(request, identity, admission.admitQuery(submission), reservation))
+                    .andThen(result -> {
+                        if (result.failed() && Failures.hasCode(result.cause(), ErrorCode.UNAVAILABLE)) {
+                            indeterminateFailure = result.cause();
+                        }
                     });
         }
-        return admitQuery(call, identity, request, reservation, submission);
-    }
-
-    private Future<QueryHandle> admitQuery(
-            ApiCall call, Identity identity, QueryRequest request, IdReservation reservation, Submission submission) {
-        if (admission.isAwaitingEstimate(submission) && call.mayRetry(AdmissionController.getEstimateTimeout())) {
-            return call.awaitRetryInterval()
-                    .compose(unused -> startQuery(call, identity, request, reservation, submission));
-        }
-        return call.adaptFuture(launcher.startQuery(request, identity, admission.admitQuery(submission), reservation));
     }
 }
