@@ -46,7 +46,7 @@ public sealed interface QueryEvent {
      * Ends a query with its label. {@code unreadSeeds} and {@code unmatchedPatterns} explain an empty answer, and
      * {@code incompletePatterns} a partial one. The last is null if an earlier version ended the query.
      *
-     * @param hints sentences that say why the answer may lack rows although no document failed
+     * @param hints sentences that say why the answer may lack rows, or have too many, although no document failed
      */
     record End(
             Completeness status,

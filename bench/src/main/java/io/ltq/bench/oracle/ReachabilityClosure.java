@@ -27,11 +27,21 @@ public final class ReachabilityClosure {
     private record Position(
             Node term, PathState state, @Nullable String sourceUrl) {}
 
+    /** Where the steps of a path or a chain look besides their source's own document. */
+    enum ProfileScope {
+        NONE,
+        EXTENDED,
+        /** Extended profiles and preferences files, also those that one of them links. */
+        TRANSITIVE
+    }
+
     private static final Pattern DOCUMENT_URL = Pattern.compile("(?i)https?://[^#]*");
 
     private final Reachability reachability;
     private final DocumentGraphs documents;
-    private final boolean usesExtendedProfiles;
+    private final ProfileScope profileScope;
+    private final Set<String> termUrls = new HashSet<>();
+    private final Set<String> extendedProfileUrls = new HashSet<>();
     private final Set<@Nullable String> seedUrls = new HashSet<>();
     private final Set<String> reachedUrls = new LinkedHashSet<>();
     private final Queue<String> pendingUrls = new ArrayDeque<>();
@@ -41,8 +51,8 @@ public final class ReachabilityClosure {
     private final Map<PathState, Boolean> namesGraphByState = new HashMap<>();
     private final Map<String, Set<String>> profileUrlsByDocument = new HashMap<>();
 
-    private ReachabilityClosure(Reachability reachability, DocumentGraphs documents, boolean usesExtendedProfiles) {
-        this.usesExtendedProfiles = usesExtendedProfiles;
+    private ReachabilityClosure(Reachability reachability, DocumentGraphs documents, ProfileScope profileScope) {
+        this.profileScope = profileScope;
         this.reachability = reachability;
         this.documents = documents;
     }
@@ -53,15 +63,15 @@ public final class ReachabilityClosure {
     }
 
     static ReachabilityClosure computeClosure(TraversalScope scope, DocumentGraphs documents) {
-        return computeClosure(scope, documents, scope.reachability().rule() != Rule.PATH);
+        return computeClosure(
+                scope, documents, scope.reachability().rule() == Rule.PATH ? ProfileScope.NONE : ProfileScope.EXTENDED);
     }
 
-    /** With {@code usesExtendedProfiles}, the steps of a path or a chain also look in their source's extended profile. */
     static ReachabilityClosure computeClosure(
-            TraversalScope scope, DocumentGraphs documents, boolean usesExtendedProfiles) {
+            TraversalScope scope, DocumentGraphs documents, ProfileScope profileScope) {
         Query query = scope.query();
         Reachability reachability = scope.reachability();
-        ReachabilityClosure closure = new ReachabilityClosure(reachability, documents, usesExtendedProfiles);
+        ReachabilityClosure closure = new ReachabilityClosure(reachability, documents, profileScope);
         scope.computeRequiredUrls(documents).forEach(closure::addUrl);
         QueryPatterns patterns = new QueryPatterns(query);
         List<Node> seedTerms =
@@ -85,6 +95,16 @@ public final class ReachabilityClosure {
 
     Set<String> getReachedUrls() {
         return reachedUrls;
+    }
+
+    /** Returns whether {@code url} is, after redirects, the own document of a term that was reached. */
+    boolean isTermDocument(String url) {
+        return termUrls.contains(url);
+    }
+
+    /** Returns whether {@code url} is, after redirects, an extended profile of a term that was reached. */
+    boolean isExtendedProfile(String url) {
+        return extendedProfileUrls.contains(url);
     }
 
     /** Returns the extended profiles that were reached from the document at {@code url}, which is no redirect. */
@@ -114,8 +134,8 @@ public final class ReachabilityClosure {
         takeSteps(term, steps, position.sourceUrl());
         String ownUrl = getDocumentUrl(term);
         takeSteps(term, steps, ownUrl);
-        if (!steps.isEmpty() && usesExtendedProfiles && ownUrl != null && isInScope(ownUrl)) {
-            for (String profileUrl : listExtendedProfile(term, ownUrl)) {
+        if (!steps.isEmpty() && profileScope != ProfileScope.NONE && ownUrl != null && isInScope(ownUrl)) {
+            for (String profileUrl : collectProfileUrls(term, ownUrl)) {
                 addUrl(profileUrl);
                 takeSteps(term, steps, profileUrl);
                 profileUrlsByDocument
@@ -125,8 +145,28 @@ public final class ReachabilityClosure {
         }
     }
 
-    private List<String> listExtendedProfile(Node term, String ownUrl) {
-        return Vocabulary.findObjects(documents.getGraph(ownUrl), term, Vocabulary.EXTENDED_PROFILE)
+    private Set<String> collectProfileUrls(Node term, String ownUrl) {
+        Set<String> urls = new LinkedHashSet<>();
+        Queue<String> sourceUrls = new ArrayDeque<>(List.of(ownUrl));
+        while (!sourceUrls.isEmpty()) {
+            String sourceUrl = sourceUrls.remove();
+            List<String> profileUrls = listLinkedUrls(term, sourceUrl, Vocabulary.EXTENDED_PROFILE);
+            profileUrls.forEach(url -> extendedProfileUrls.add(documents.resolveRedirects(url)));
+            if (profileScope == ProfileScope.TRANSITIVE) {
+                Stream.concat(
+                                profileUrls.stream(),
+                                listLinkedUrls(term, sourceUrl, Vocabulary.PREFERENCES_FILE).stream())
+                        .filter(urls::add)
+                        .forEach(sourceUrls::add);
+            } else {
+                urls.addAll(profileUrls);
+            }
+        }
+        return urls;
+    }
+
+    private List<String> listLinkedUrls(Node term, String sourceUrl, List<Node> predicates) {
+        return Vocabulary.findObjects(documents.getGraph(sourceUrl), term, predicates)
                 .flatMap(profile -> Stream.ofNullable(getDocumentUrl(profile)))
                 .filter(this::isInScope)
                 .toList();
@@ -153,6 +193,7 @@ public final class ReachabilityClosure {
     private void addLink(Node term) {
         String url = getDocumentUrl(term);
         if (url != null && isInScope(url)) {
+            termUrls.add(documents.resolveRedirects(url));
             addUrl(url);
         }
     }

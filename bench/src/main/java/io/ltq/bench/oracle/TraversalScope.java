@@ -1,6 +1,9 @@
 package io.ltq.bench.oracle;
 
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.Outcome;
 import io.ltq.api.Reachability;
+import io.ltq.bench.oracle.ReachabilityClosure.ProfileScope;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,16 +27,32 @@ public record TraversalScope(
     }
 
     public Set<String> computeRequiredUrls(DocumentGraphs documents) {
+        return required == null ? Set.of() : walkRequiredPath(documents).getReachedUrls();
+    }
+
+    /** Returns the entries of required documents that must end the query with an error. */
+    public List<ManifestEntry> selectUnavailableEntries(List<ManifestEntry> entries, DocumentGraphs documents) {
         if (required == null) {
-            return Set.of();
+            return List.of();
         }
+        ReachabilityClosure walk = walkRequiredPath(documents);
+        return entries.stream()
+                .filter(entry -> walk.getReachedUrls().contains(entry.url()))
+                .filter(entry -> entry.reason() != null
+                        || (entry.outcome() == Outcome.NOT_RDF && walk.isTermDocument(entry.url()))
+                        || (entry.outcome() == Outcome.DENIED
+                                && (walk.isTermDocument(entry.url()) || walk.isExtendedProfile(entry.url()))))
+                .toList();
+    }
+
+    private ReachabilityClosure walkRequiredPath(DocumentGraphs documents) {
         Reachability path = new Reachability(Reachability.Rule.PATH, required, reachability.within());
-        boolean usesExtendedProfiles = switch (Objects.requireNonNull(reachability.rule())) {
-            case QUERY, DEMAND, SOLID, ALL -> true;
-            case PATH, MATCH, NONE -> false;
+        ProfileScope profileScope = switch (Objects.requireNonNull(reachability.rule())) {
+            case SOLID, ALL -> ProfileScope.TRANSITIVE;
+            case QUERY, DEMAND -> ProfileScope.EXTENDED;
+            case PATH, MATCH, NONE -> ProfileScope.NONE;
         };
         return ReachabilityClosure.computeClosure(
-                        new TraversalScope(query, seeds, path, null), documents, usesExtendedProfiles)
-                .getReachedUrls();
+                new TraversalScope(query, seeds, path, null), documents, profileScope);
     }
 }

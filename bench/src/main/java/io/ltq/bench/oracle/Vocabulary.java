@@ -17,6 +17,7 @@ final class Vocabulary {
 
     static final Node STORAGE = NodeFactory.createURI(PIM + "storage");
     static final List<Node> EXTENDED_PROFILE = createNodes(SEE_ALSO, IS_PRIMARY_TOPIC_OF);
+    static final List<Node> PREFERENCES_FILE = createNodes(PIM + "preferencesFile");
     static final List<Node> POD_STRUCTURE = createNodes(
             "http://www.w3.org/ns/ldp#contains",
             SEE_ALSO,

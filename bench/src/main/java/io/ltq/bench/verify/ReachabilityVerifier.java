@@ -2,7 +2,6 @@ package io.ltq.bench.verify;
 
 import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
-import io.ltq.api.Outcome;
 import io.ltq.api.Reachability;
 import io.ltq.bench.oracle.DemandedUrls;
 import io.ltq.bench.oracle.DocumentGraphs;
@@ -18,7 +17,7 @@ record ReachabilityVerifier(Query query, Manifest manifest, DocumentGraphs docum
     void verifyUrls(boolean mayHaveBeenTakenOver) {
         TraversalScope scope =
                 new TraversalScope(query, manifest.seeds(), manifest.reachability(), manifest.required());
-        checkRequiredEntries(scope.computeRequiredUrls(documents));
+        checkRequiredEntries(scope);
         Set<String> reachableUrls = scope.computeReachableUrls(documents);
         if (manifest.reachability().rule() != Reachability.Rule.DEMAND) {
             checkEntries(reachableUrls, reachableUrls);
@@ -64,12 +63,8 @@ record ReachabilityVerifier(Query query, Manifest manifest, DocumentGraphs docum
                 .forEach(url -> addViolation(url + " is reachable but not listed"));
     }
 
-    private void checkRequiredEntries(Set<String> requiredUrls) {
-        manifest.documents().stream()
-                .filter(entry -> requiredUrls.contains(entry.url()))
-                .filter(entry -> entry.reason() != null
-                        || entry.outcome() == Outcome.DENIED
-                        || entry.outcome() == Outcome.NOT_RDF)
+    private void checkRequiredEntries(TraversalScope scope) {
+        scope.selectUnavailableEntries(manifest.documents(), documents)
                 .forEach(entry -> collector.addViolation(
                         Check.LABEL, "the query has an answer although it lacks the required " + entry));
     }

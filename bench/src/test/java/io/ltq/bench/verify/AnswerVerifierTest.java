@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Audits manifests over a small web. An entry is written as its name, with {@code ?} if it is speculative and {@code !}
- * if it failed.
+ * if it failed, and {@code %} if it is not RDF.
  */
 class AnswerVerifierTest {
     private static final String BASE = "http://pod.test/";
@@ -126,6 +126,18 @@ class AnswerVerifierTest {
         assertViolation(verifyAnswer(query, "me more p1 p2 old p3", "complete", texts), expectedDetail);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            :blockList; me more% blocked;
+            :blockList; me more blocked%; lacks the required
+            <http://www.w3.org/2000/01/rdf-schema#seeAlso>; me more%; lacks the required
+            """)
+    void acceptsExtendedProfileThatIsNotRdfUnlessPathEntersIt(String required, String entries, String expectedDetail) {
+        manifest.put("required", required).putObject("reachability").put("rule", "query");
+
+        assertViolation(verifyAnswer("SELECT ?text { <me> :text ?text }", entries, "complete", ""), expectedDetail);
+    }
+
     private void setLinkQuery(String sparql) {
         manifest.putObject("reachability")
                 .put("rule", "demand")
@@ -163,13 +175,16 @@ class AnswerVerifierTest {
     }
 
     private static ObjectNode createEntry(String annotatedName) {
-        String name = annotatedName.replaceAll("[?!]", "");
+        String name = annotatedName.replaceAll("[?!%]", "");
         ObjectNode entry = Json.MAPPER.createObjectNode().put("url", BASE + name);
         if (annotatedName.contains("?")) {
             entry.put("speculative", true);
         }
         if (annotatedName.contains("!")) {
             return entry.put("outcome", "failed").put("reason", "timeout").put("detail", "no response in 3 s");
+        }
+        if (annotatedName.contains("%")) {
+            return entry.put("outcome", "not_rdf").put("contentType", "text/html");
         }
         if (name.equals("old")) {
             return entry.put("outcome", "redirected").put("location", BASE + "p3");

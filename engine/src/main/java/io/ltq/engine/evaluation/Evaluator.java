@@ -23,6 +23,12 @@ public interface Evaluator {
      */
     int restoreRow(int[] terms, int[] sortKey);
 
+    /**
+     * Lets a restored row stand for a derived one whose hidden sort keys have the same values in another spelling. Call
+     * it before {@link #restoreRow}.
+     */
+    void matchRestoredKeysByValue();
+
     /** Returns whether the documents so far have given every restored row again. */
     boolean hasDerivedRestoredRows();
 

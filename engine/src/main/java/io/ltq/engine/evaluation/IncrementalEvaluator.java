@@ -69,6 +69,11 @@ final class IncrementalEvaluator implements Evaluator {
     }
 
     @Override
+    public void matchRestoredKeysByValue() {
+        results.matchRestoredKeysByValue();
+    }
+
+    @Override
     public int restoreRow(int[] terms, int[] sortKey) {
         context.getBudget().startSlice(Integer.MAX_VALUE);
         return results.restoreRow(terms, sortKey);

@@ -13,6 +13,8 @@ import io.ltq.engine.evaluation.state.Revertible;
 import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
 import io.ltq.engine.evaluation.state.SupportGraph;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * ranks. During a preview it collects rows instead of emitting them. Confined to the query's thread.
  */
 final class ResultStream implements Revertible {
+    private static final int KEY_ENTRY_BYTES = 32;
+
     private final OperatorContext context;
     private final RowSink sink;
     private final int[] resultSlots;
@@ -49,6 +53,9 @@ final class ResultStream implements Revertible {
      * one whose documents were logged, so the next row reports these too; else a second crash could lose a duplicate.
      */
     private int unreportedSupport = SupportGraph.EMPTY;
+
+    /** Maps each value of a restored hidden key to one term of that value; null if keys are matched by term. */
+    private @Nullable Int2IntMap restoredKeysByValue;
 
     private final int[] restoredRow;
     private int rowCount;
@@ -81,14 +88,22 @@ final class ResultStream implements Revertible {
         this.restoredRow = context.createRow();
     }
 
+    void matchRestoredKeysByValue() {
+        restoredKeysByValue = new Int2IntAVLTreeMap(context.getTermOrder()::compareValues);
+    }
+
     int restoreRow(int[] terms, int[] sortKey) {
         for (int index = 0; index < resultSlots.length; index++) {
             restoredRow[resultSlots[index]] = terms[index];
         }
         for (int index = 0; index < hiddenKeySlots.length; index++) {
             restoredRow[hiddenKeySlots[index]] = sortKey[index];
+            if (restoredKeysByValue != null && !restoredKeysByValue.containsKey(sortKey[index])) {
+                restoredKeysByValue.put(sortKey[index], sortKey[index]);
+                context.getRegistry().addRetainedBytes(KEY_ENTRY_BYTES);
+            }
         }
-        restoredCounts.incrementValue(restoredRows.internRow(restoredRow));
+        restoredCounts.incrementValue(restoredRows.internRow(normalizeHiddenKeys(restoredRow)));
         underivedRowCount++;
         return recordRow(restoredRow);
     }
@@ -173,13 +188,24 @@ final class ResultStream implements Revertible {
     }
 
     private boolean subtractRestoredRow(int[] row) {
-        int index = restoredRows.findInternedRow(row);
+        int index = restoredRows.findInternedRow(normalizeHiddenKeys(row));
         if (index == NO_ROW || restoredCounts.getValue(index) == 0) {
             return false;
         }
         restoredCounts.setValue(index, restoredCounts.getValue(index) - 1);
         underivedRowCount--;
         return true;
+    }
+
+    private int[] normalizeHiddenKeys(int[] row) {
+        if (restoredKeysByValue == null) {
+            return row;
+        }
+        int[] normalized = row.clone();
+        for (int slot : hiddenKeySlots) {
+            normalized[slot] = restoredKeysByValue.getOrDefault(row[slot], row[slot]);
+        }
+        return normalized;
     }
 
     private static int[] selectTerms(int[] row, int[] slots) {

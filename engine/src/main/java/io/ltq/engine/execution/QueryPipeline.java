@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jena.shared.PrefixMapping;
 import org.apache.jena.sparql.core.TriplePath;
 
@@ -97,6 +98,9 @@ final class QueryPipeline {
                 query.getPlan().createEvaluator(dictionary, logged.header().acceptedAtMillis(), context.committer());
         isLogOutdated = logged.isOutdated();
         hasPinnedDocuments = !logged.pinnedDocuments().isEmpty();
+        if (isLogOutdated) {
+            evaluator.matchRestoredKeysByValue();
+        }
         long initialBytes = evaluator.getRetainedBytes();
         logged.rows().forEach(row -> requireLoggedRows(evaluator.restoreRow(row.terms(), row.sortKey()) == row.rank()));
         restorationBytes = evaluator.getRetainedBytes() - initialBytes;
@@ -236,6 +240,9 @@ final class QueryPipeline {
                 isLogOutdated && context.query().getReachability().rule() != Reachability.Rule.NONE;
         boolean isComplete = documents.isComplete() && !mayLackLinks;
         int rowCount = context.state().getRows().getSize();
+        List<String> hints = mayLackLinks
+                ? List.of(OUTDATED_LOG_HINT)
+                : new MissingRowHints(context.query(), documents).listHints(rowCount);
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
                 rowCount,
@@ -246,9 +253,8 @@ final class QueryPipeline {
                         .toList(),
                 evaluator.listUnmatchedPatterns(),
                 isComplete ? List.of() : listIncompletePatterns(),
-                mayLackLinks
-                        ? List.of(OUTDATED_LOG_HINT)
-                        : new MissingRowHints(context.query(), documents).listHints(rowCount));
+                Stream.concat(traversal.findRequiredPathHint().stream(), hints.stream())
+                        .toList());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()

@@ -113,13 +113,9 @@ final class AutomatonBuilder {
 
     /**
      * Builds the automaton from the states that a start reaches, merging those that have the same steps.
-     *
-     * @param usesExtendedProfiles whether steps also look in the extended profile of their source
      */
-    PathAutomaton buildAutomaton(boolean usesExtendedProfiles, List<String> description) {
-        if (usesExtendedProfiles) {
-            addPredicates(Vocabulary.PROFILE_PREDICATES);
-        }
+    PathAutomaton buildAutomaton(ProfileScope profileScope, List<String> description) {
+        addPredicates(profileScope.getPredicates());
         StateNumbering numbering = new StateNumbering();
         List<PathAutomaton.Start> builtStarts = starts.stream()
                 .map(start -> new PathAutomaton.Start(start.seed(), numbering.numberState(start.state())))
@@ -138,13 +134,14 @@ final class AutomatonBuilder {
             transitionsByState.add(List.copyOf(transitions));
         }
         BitSet profileStates = new BitSet();
-        for (int state = 0; usesExtendedProfiles && state < transitionsByState.size(); state++) {
+        for (int state = 0; profileScope != ProfileScope.NONE && state < transitionsByState.size(); state++) {
             profileStates.set(state, !numbering.stepsByNumber.get(state).isEmpty());
         }
         return new PathAutomaton(
                 List.copyOf(predicateIndexes.keySet()),
                 transitionsByState,
                 builtStarts,
+                profileScope,
                 profileStates,
                 numbering.patternsByNumber,
                 description);

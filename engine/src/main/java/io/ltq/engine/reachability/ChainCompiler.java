@@ -65,7 +65,7 @@ final class ChainCompiler {
     static PathAutomaton compileChains(QueryPatterns query, List<String> seeds, PrefixMapping prefixes) {
         ChainCompiler compiler = new ChainCompiler(query, prefixes);
         seeds.forEach(compiler::addSeed);
-        return compiler.builder.buildAutomaton(true, compiler.describeLinks());
+        return compiler.builder.buildAutomaton(ProfileScope.EXTENDED, compiler.describeLinks());
     }
 
     private void addSeed(String seed) {

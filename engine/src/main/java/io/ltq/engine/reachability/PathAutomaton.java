@@ -30,6 +30,7 @@ public final class PathAutomaton implements LinkRule {
     private final List<Node> predicates;
     private final List<List<Transition>> transitionsByState;
     private final List<Start> starts;
+    private final ProfileScope profileScope;
     private final BitSet profileStates;
     private final List<BitSet> patternsByState;
     private final List<String> description;
@@ -38,12 +39,14 @@ public final class PathAutomaton implements LinkRule {
             List<Node> predicates,
             List<List<Transition>> transitionsByState,
             List<Start> starts,
+            ProfileScope profileScope,
             BitSet profileStates,
             List<BitSet> patternsByState,
             List<String> description) {
         this.predicates = List.copyOf(predicates);
         this.transitionsByState = List.copyOf(transitionsByState);
         this.starts = List.copyOf(starts);
+        this.profileScope = profileScope;
         this.profileStates = profileStates;
         this.patternsByState = List.copyOf(patternsByState);
         this.description = List.copyOf(description);
@@ -98,7 +101,12 @@ public final class PathAutomaton implements LinkRule {
 
     /** Returns the predicates that link a term to its extended profile; none if no state uses it. */
     public List<Node> getProfilePredicates() {
-        return profileStates.isEmpty() ? List.of() : Vocabulary.PROFILE_PREDICATES;
+        return profileStates.isEmpty() ? List.of() : profileScope.getPredicates();
+    }
+
+    /** Returns whether the profile links in a term's extended profile are followed too. */
+    public boolean hasTransitiveProfiles() {
+        return profileScope == ProfileScope.TRANSITIVE;
     }
 
     @Override

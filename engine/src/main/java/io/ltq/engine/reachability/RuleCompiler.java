@@ -33,10 +33,6 @@ public final class RuleCompiler {
     private static final int MAX_PATH_OPERATORS = 2_000;
     private static final int MAX_PATH_PARENTHESES = 100;
 
-    /** The rules that read extended profiles, under which the {@code required} path must look there too. */
-    private static final Set<Reachability.Rule> RULES_WITH_EXTENDED_PROFILES =
-            Set.of(Reachability.Rule.QUERY, Reachability.Rule.DEMAND, Reachability.Rule.SOLID, Reachability.Rule.ALL);
-
     private RuleCompiler() {}
 
     /**
@@ -55,7 +51,7 @@ public final class RuleCompiler {
                         parsePath("reachability.path", requireNonNull(reachability.path()), query),
                         seeds,
                         query.getPrefixMapping(),
-                        /* usesExtendedProfiles= */ false);
+                        ProfileScope.NONE);
             case QUERY, DEMAND -> ChainCompiler.compileChains(patterns, seeds, query.getPrefixMapping());
             case MATCH -> PatternRule.compileMatch(patterns);
             case SOLID -> PatternRule.compileSolid(patterns, seeds);
@@ -65,14 +61,23 @@ public final class RuleCompiler {
         DemandRule demand =
                 reachability.rule() == Reachability.Rule.DEMAND ? DemandCompiler.compileGuards(query, seeds) : null;
         PathAutomaton required = request.required() == null
-                ? new AutomatonBuilder().buildAutomaton(false, List.of())
+                ? new AutomatonBuilder().buildAutomaton(ProfileScope.NONE, List.of())
                 : compilePath(
                         parsePath("required", request.required(), query),
                         seeds,
                         query.getPrefixMapping(),
-                        RULES_WITH_EXTENDED_PROFILES.contains(reachability.rule()));
+                        getProfileScope(reachability.rule()));
         return new CompiledRule(
                 seeds, reachability, links, demand, new DocumentScope(reachability.within()), required, patterns);
+    }
+
+    /** Returns where {@code rule} looks for the triples of a term, and the {@code required} path therefore does. */
+    private static ProfileScope getProfileScope(Reachability.Rule rule) {
+        return switch (rule) {
+            case PATH, MATCH, NONE -> ProfileScope.NONE;
+            case QUERY, DEMAND -> ProfileScope.EXTENDED;
+            case SOLID, ALL -> ProfileScope.TRANSITIVE;
+        };
     }
 
     private static List<String> selectSeeds(@Nullable List<String> requested, Query query, QueryPatterns patterns) {
@@ -144,7 +149,7 @@ public final class RuleCompiler {
     }
 
     private static PathAutomaton compilePath(
-            Path path, List<String> seeds, PrefixMapping prefixes, boolean usesExtendedProfiles) {
+            Path path, List<String> seeds, PrefixMapping prefixes, ProfileScope profileScope) {
         AutomatonBuilder builder = new AutomatonBuilder();
         int startState = builder.addState();
         int endState = builder.addState();
@@ -152,7 +157,7 @@ public final class RuleCompiler {
         builder.addPath(path, false, startState, endState);
         seeds.forEach(seed -> builder.addStart(seed, startState));
         return builder.buildAutomaton(
-                usesExtendedProfiles, List.of("every term along " + PathWriter.asString(path, new Prologue(prefixes))));
+                profileScope, List.of("every term along " + PathWriter.asString(path, new Prologue(prefixes))));
     }
 
     private static long countCharacters(String text, String characters) {

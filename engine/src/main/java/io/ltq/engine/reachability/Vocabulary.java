@@ -7,11 +7,12 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.vocabulary.RDF;
 
 /** The predicates to which a rule gives a meaning of its own. */
-final class Vocabulary {
+public final class Vocabulary {
     private static final String SOLID = "http://www.w3.org/ns/solid/terms#";
     private static final String PIM = "http://www.w3.org/ns/pim/space#";
 
     static final Node STORAGE = NodeFactory.createURI(PIM + "storage");
+    public static final Node PREFERENCES_FILE = NodeFactory.createURI(PIM + "preferencesFile");
 
     /** Their objects are classes, which are neither default seeds nor links of the {@code solid} rule. */
     static final List<Node> CLASS_PREDICATES = List.of(RDF.Nodes.type, NodeFactory.createURI(SOLID + "forClass"));
@@ -23,7 +24,7 @@ final class Vocabulary {
     /** Their objects are the containers' members, the preferences and the type indexes of a pod. */
     static final List<Node> POD_PREDICATES = createIris(
             "http://www.w3.org/ns/ldp#contains",
-            PIM + "preferencesFile",
+            PREFERENCES_FILE.getURI(),
             SOLID + "publicTypeIndex",
             SOLID + "privateTypeIndex",
             SOLID + "instance",

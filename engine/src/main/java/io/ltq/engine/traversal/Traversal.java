@@ -31,6 +31,7 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -70,6 +71,7 @@ public final class Traversal {
 
     private @Nullable StopOutcomes stopOutcomes;
     private int nextSkipIndex;
+    private int nextSupplierIndex;
     private long totalStepCount;
 
     /**
@@ -212,9 +214,28 @@ public final class Traversal {
         return !pinnedByUrlTerm.isEmpty();
     }
 
-    /** Adds the pinned documents that only the rule of an earlier release reaches, since logged rows depend on them. */
+    /**
+     * Adds pinned documents that only the rule of an earlier release reaches, since logged rows depend on them. Call it
+     * whenever there is no work, until none remains.
+     */
     public void addUnrestoredDocuments() {
-        pinnedByUrlTerm.keySet().intStream().sorted().forEach(documents::addRoot);
+        int size = documents.getSize();
+        for (; nextSupplierIndex < size && hasUnrestoredDocuments(); nextSupplierIndex++) {
+            documents.addMentionedDocuments(documents.getDocument(nextSupplierIndex), pinnedByUrlTerm::containsKey);
+        }
+        if (documents.getSize() == size) {
+            // No pinned triple spells the URL as the earlier release did.
+            pinnedByUrlTerm
+                    .keySet()
+                    .intStream()
+                    .min()
+                    .ifPresent(urlTerm -> documents.addUnconditionalDocument(urlTerm, documents.getDocument(0)));
+        }
+    }
+
+    /** See {@link RequiredDocuments#findHint}. */
+    public Optional<String> findRequiredPathHint() {
+        return required.findHint();
     }
 
     /** Withdraws the open requests. The following steps mark every document without an outcome as skipped. */

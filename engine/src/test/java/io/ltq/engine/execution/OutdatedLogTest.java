@@ -1,8 +1,10 @@
 package io.ltq.engine.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes logs whose rows and pins were written under another request, as if an earlier release had read it so. */
@@ -94,6 +97,40 @@ class OutdatedLogTest {
 
         assertThat(query.getRowCount()).isEqualTo(3);
         assertThat(query.isOwnedBy("credential hash")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STRLEN(?name), true", "STRLEN(?name) + 1, false"})
+    void matchesHiddenSortKeysByValue(String correctedKey, boolean isSameValue) {
+        String paddedKey = "STRDT(CONCAT('0', STR(STRLEN(?name))), DATATYPE(1))";
+
+        QueryHandle query = resumeOutdatedLog(
+                (byte) 2,
+                Simulation.createRequest(NAMES_QUERY + " ORDER BY (" + paddedKey + ")"),
+                Simulation.createRequest(NAMES_QUERY + " ORDER BY (" + correctedKey + ")"),
+                false);
+
+        assertThat(query.getTerminalEvent())
+                .isInstanceOf(isSameValue ? QueryEvent.End.class : QueryEvent.Failure.class);
+        assertThat(query.getRowCount()).isEqualTo(isSameValue ? 3 : 2);
+    }
+
+    @Test
+    void namesSupplierOfPinnedDocumentsThatTheRuleNoLongerReaches() {
+        web.putTurtle("me", "<me> :follows <list#it>, <slow> .");
+        web.putTurtle("list", "<list#it> :follows <fast> .");
+        String text = "SELECT ?name { <me> :follows+ ?f . ?f :name ?name }";
+
+        QueryHandle query =
+                resumeOutdatedLog((byte) 2, Simulation.createRequest(text), createSeedRequest(text, "me"), false);
+
+        assertThat(query.iterateManifest())
+                .toIterable()
+                .extracting(ManifestEntry::url, ManifestEntry::discoveredFrom)
+                .containsExactly(
+                        tuple(SimulatedWeb.ORIGIN + "me", null),
+                        tuple(SimulatedWeb.ORIGIN + "list", SimulatedWeb.ORIGIN + "me"),
+                        tuple(SimulatedWeb.ORIGIN + "fast", SimulatedWeb.ORIGIN + "list"));
     }
 
     private static QueryRequest.Builder createSeedRequest(String query, String... paths) {

@@ -25,11 +25,15 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequiredDocumentsTest {
     private static final String NAMES = "SELECT ?name { <me> :follows ?f . ?f :name ?name }";
     private static final String FEED =
             "SELECT ?name { <me> :follows ?f . ?f :name ?name FILTER NOT EXISTS { <me> :blockList [ :blocks ?f ] } }";
+    private static final String SEE_ALSO = "<http://www.w3.org/2000/01/rdf-schema#seeAlso>";
+    private static final String IS_PRIMARY_TOPIC_OF = "<http://xmlns.com/foaf/0.1/isPrimaryTopicOf>";
+    private static final String PREFERENCES_FILE = "<http://www.w3.org/ns/pim/space#preferencesFile>";
     private static final int BLOCK_LIST_DELAY_MILLIS = 1_000;
 
     private final Simulation simulation = new Simulation();
@@ -158,6 +162,71 @@ class RequiredDocumentsTest {
                         .prepareQuery(
                                 createRequest(NAMES).setRequired("ex:list").build()))
                 .hasMessageStartingWith("required is not a SPARQL property path: line 1, column 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SOLID, preferences", "ALL, preferences", "SOLID, settings"})
+    void looksInPreferencesFileAndItsExtendedProfile(Reachability.Rule rule, String linkingPath) {
+        String link = "<me> :blockList <blocks> .";
+        web.putTurtle("me", "<me> :follows <ann> ; " + PREFERENCES_FILE + " <preferences> .");
+        web.putTurtle(
+                "preferences", "<me> " + SEE_ALSO + " <settings> ." + (linkingPath.equals("preferences") ? link : ""));
+        web.putTurtle(
+                "settings",
+                "<me> " + SEE_ALSO + " <preferences>, <me> ." + (linkingPath.equals("settings") ? link : ""));
+        QueryRequest.Builder request = createRequest(NAMES).setReachability(Reachability.ofRule(rule));
+        assertThat(simulation.runQuery(request).getRowCount()).isPositive();
+
+        web.putResponse("blocks", new FetchResult.Missed(Reason.TIMEOUT, 0));
+
+        assertUnavailable(runQuery(request), "blocks is unavailable: failed");
+    }
+
+    @Test
+    void failsIfPreferencesFileFails() {
+        web.putTurtle("me", "<me> :follows <ann> ; " + PREFERENCES_FILE + " <preferences> .");
+        web.putResponse("preferences", new FetchResult.Missed(Reason.TIMEOUT, 0));
+
+        assertUnavailable(
+                runQuery(createRequest(NAMES).setReachability(Reachability.ofRule(Reachability.Rule.SOLID))),
+                "preferences is unavailable: failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"QUERY, home, page", "DEMAND, page, page", "SOLID, private, private", "QUERY, outside, outside"})
+    void answersWithHintIfLinkedDocumentHasNoTriplesForReader(
+            Reachability.Rule rule, String linkedPath, String expectedPath) {
+        String predicate = linkedPath.equals("private") ? PREFERENCES_FILE : IS_PRIMARY_TOPIC_OF;
+        web.putTurtle(
+                "me", "<me> :follows <ann>, <troll> ; :blockList <blocks> ; " + predicate + " <" + linkedPath + "> .");
+        web.putResponse("home", SimulatedWeb.createRedirect("page"));
+        web.putResponse("page", new FetchResult.NotRdf("text/html"));
+        web.putResponse("private", new FetchResult.Denied(401));
+        List<String> within = Stream.of("ann", "troll", "blocks", "home", "p")
+                .map(SimulatedWeb.ORIGIN::concat)
+                .toList();
+
+        QueryHandle query = runQuery(createRequest(FEED).setReachability(new Reachability(rule, null, within)));
+
+        assertThat(query.getRowCount()).isOne();
+        assertThat(Simulation.getEnd(query).hints())
+                .singleElement()
+                .asString()
+                .contains("required", "/" + expectedPath);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"page", "moved"})
+    void failsIfPathLaterEntersExtendedProfileThatIsNotRdf(String path) {
+        web.putTurtle(
+                "me", "<me> :follows <ann> ; :blockList <blocks> ; " + IS_PRIMARY_TOPIC_OF + " <home>, <moved> .");
+        web.putTurtle("blocks", "<blocks> :next <" + path + "> .");
+        web.putResponse("home", SimulatedWeb.createRedirect("page"));
+        web.putResponse("moved", SimulatedWeb.createRedirect("page"));
+        web.putResponse("page", new FetchResult.NotRdf("text/html"));
+
+        assertUnavailable(
+                runQuery(createRequest(NAMES).setRequired(":blockList/:next")), "page is unavailable: not_rdf");
     }
 
     private static QueryRequest.Builder createRequest(String query) {

@@ -9,6 +9,7 @@ import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.storage.IntRecords;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +74,22 @@ public final class DocumentTable {
                 dictionary.internIri(requireNonNull(DocumentScope.findDocumentUrl(seed))), null, NO_VISIT, 0);
     }
 
-    /** Adds the document at {@code urlTerm} without a supplier. */
-    public void addRoot(int urlTerm) {
-        addDocument(urlTerm, null, NO_VISIT, 0);
+    /** Adds the document at {@code urlTerm}, whatever the rule and the scope. */
+    public void addUnconditionalDocument(int urlTerm, Document supplier) {
+        markUnconditional(addDocument(urlTerm, supplier, NO_VISIT, 0));
+    }
+
+    /** Adds the document of each term in the triples of {@code supplier} whose URL term {@code urlFilter} accepts. */
+    public void addMentionedDocuments(Document supplier, IntPredicate urlFilter) {
+        for (int term : supplier.hasTriples() ? supplier.copyTriples() : IntArrays.EMPTY_ARRAY) {
+            byte[] bytes = dictionary.getArray(term);
+            int offset = dictionary.getOffset(term);
+            int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(term));
+            int urlTerm = urlLength == 0 ? TermDictionary.NONE : dictionary.findEncoded(bytes, offset, urlLength);
+            if (urlFilter.test(urlTerm) && findDocument(urlTerm) == null) {
+                addUnconditionalDocument(urlTerm, supplier);
+            }
+        }
     }
 
     /** Returns whether the document of {@code seed}, after redirects, was read. */

@@ -52,6 +52,12 @@ final class PathLinkExtractor implements LinkExtractor {
         }
     }
 
+    /** Receives the document of each link that the walk follows, also if it is known already. */
+    interface LinkListener {
+        /** {@code profilePredicate} links a term to its extended profile; it is NONE for a step of the path. */
+        void onLinkFollowed(Document document, int profilePredicate);
+    }
+
     private final PathAutomaton automaton;
     private final TermDictionary dictionary;
     private final DocumentTable documents;
@@ -61,6 +67,8 @@ final class PathLinkExtractor implements LinkExtractor {
     private final BitSet[] visitedTermsByState;
     private final LongOpenHashSet expansionKeys = new LongOpenHashSet();
     private final Queue<Expansion> expansions = new ArrayDeque<>();
+    private final LongOpenHashSet profileExpansionKeys = new LongOpenHashSet();
+    private @Nullable LinkListener linkListener;
     private long visitedTermBytes;
 
     PathLinkExtractor(
@@ -82,6 +90,10 @@ final class PathLinkExtractor implements LinkExtractor {
             documents.getLosses().recordState(document, start.state());
             addVisit(dictionary.internIri(start.seed()), start.state(), document, NO_VISIT);
         }
+    }
+
+    void setLinkListener(LinkListener listener) {
+        linkListener = listener;
     }
 
     /** Only seeds are in a state that no transition enters, so a first step selects no other subject's links. */
@@ -173,7 +185,7 @@ final class PathLinkExtractor implements LinkExtractor {
     public long getRetainedBytes() {
         return edgeIndex.getRetainedBytes()
                 + visitedTermBytes
-                + (long) EXPANSION_KEY_BYTES * expansionKeys.size()
+                + (long) EXPANSION_KEY_BYTES * (expansionKeys.size() + profileExpansionKeys.size())
                 + (long) EXPANSION_BYTES * expansions.size();
     }
 
@@ -204,6 +216,9 @@ final class PathLinkExtractor implements LinkExtractor {
         if (ownDocument == null) {
             return;
         }
+        if (linkListener != null) {
+            linkListener.onLinkFollowed(ownDocument, NONE);
+        }
         documents.getLosses().recordState(ownDocument, state);
         int term = EdgeIndex.getTarget(edge);
         if (!ownDocument.equals(supplier) && !automaton.getTransitions(state).isEmpty()) {
@@ -227,6 +242,9 @@ final class PathLinkExtractor implements LinkExtractor {
         if (profile != null) {
             if (gate != null) {
                 gate.addProfileLink(origin.document, profile);
+            }
+            if (linkListener != null) {
+                linkListener.onLinkFollowed(profile, edgeIndex.getPredicate(EdgeIndex.getSymbol(edge)));
             }
             int state = visits.getState(origin.visit);
             Document visited = documents.getDocument(visits.getDocumentIndex(origin.visit));
@@ -264,10 +282,21 @@ final class PathLinkExtractor implements LinkExtractor {
             if (state != PROFILE_STATE && !automaton.getTransitions(state).isEmpty()) {
                 addExpansion(visit, document, visits.getTerm(visit), state);
             }
-            if (document.hasProfileLinks() && !visits.isInProfile(visit)) {
+            if (document.hasProfileLinks() && claimProfileLinks(visit, document)) {
                 addProfileExpansion(visit, document);
             }
         }
+    }
+
+    /** Returns whether {@code visit} follows the profile links of {@code document}. Transitive ones can form cycles. */
+    private boolean claimProfileLinks(int visit, Document document) {
+        return automaton.hasTransitiveProfiles()
+                ? profileExpansionKeys.add(toExpansionKey(document, visits.getTerm(visit), visits.getState(visit)))
+                : !visits.isInProfile(visit);
+    }
+
+    private static long toExpansionKey(Document document, int term, int state) {
+        return ((((long) document.getIndex() << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
     }
 
     private void addProfileExpansion(int visit, Document document) {
@@ -280,8 +309,7 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private void addExpansion(int visit, Document document, int term, int state) {
         int position = edgeIndex.findFirstEdge(document, term);
-        long key = ((((long) document.getIndex() << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
-        if (position >= 0 && expansionKeys.add(key)) {
+        if (position >= 0 && expansionKeys.add(toExpansionKey(document, term, state))) {
             expansions.add(new Expansion(visit, document, state, position));
         }
     }

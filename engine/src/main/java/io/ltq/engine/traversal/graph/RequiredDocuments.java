@@ -11,13 +11,18 @@ import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.reachability.PathAutomaton;
+import io.ltq.engine.reachability.Vocabulary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a request's {@code required} path, and fails the query if one of its documents is unavailable. Confined to the
@@ -29,15 +34,29 @@ import java.util.function.Consumer;
 public final class RequiredDocuments implements LinkExtractor {
     private static final int ENTRY_BYTES = 32;
 
+    /** Stands for a document outside {@code reachability.within}, which the query's table lacks. */
+    private static final DocumentOutcome OUT_OF_SCOPE = new DocumentOutcome.Unread(Outcome.SKIPPED, null, 0, null);
+
+    /** Why a document is required, from the weakest reason to the strongest, which decides. */
+    private enum Role {
+        /** Only its owner may read it, so a denial is normal. */
+        PREFERENCES_FILE,
+        /** It is often a web page, in which no query finds a link. */
+        EXTENDED_PROFILE,
+        PATH_TERM
+    }
+
     private final TermDictionary dictionary;
     private final DocumentTable documents;
     private final Consumer<Document> requirementListener;
     private final DocumentTable copies;
-    private final LinkExtractor extractor;
+    private final PathLinkExtractor extractor;
+    private final Int2ObjectMap<Role> rolesByCopyIndex = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Document> copiesByIndex = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<Document> unmatchedCopies = new ArrayDeque<>();
     private final Queue<Document> settledDocuments = new ArrayDeque<>();
     private int unsettledCount;
+    private @Nullable String hint;
 
     /** {@code requirementListener} receives each required document of {@code documents} that has no outcome yet. */
     public RequiredDocuments(
@@ -49,7 +68,9 @@ public final class RequiredDocuments implements LinkExtractor {
         this.documents = documents;
         this.requirementListener = requirementListener;
         copies = new DocumentTable(dictionary, DocumentScope.UNRESTRICTED, unmatchedCopies::add);
-        extractor = LinkExtractor.create(path, dictionary, copies);
+        extractor = new PathLinkExtractor(path, dictionary, copies, null);
+        unmatchedCopies.forEach(seed -> rolesByCopyIndex.put(seed.getIndex(), Role.PATH_TERM));
+        extractor.setLinkListener((copy, profilePredicate) -> addRole(copy, getRole(profilePredicate)));
     }
 
     /** Returns whether the path is exhausted, so that {@link #getIndexes} is final. */
@@ -60,6 +81,11 @@ public final class RequiredDocuments implements LinkExtractor {
     /** Returns the indexes of the documents that are known to be required. */
     public IntCollection getIndexes() {
         return copiesByIndex.keySet();
+    }
+
+    /** Names the first extended profile or preferences file in which the path could not look, which is no failure. */
+    public Optional<String> findHint() {
+        return Optional.ofNullable(hint);
     }
 
     @Override
@@ -97,7 +123,9 @@ public final class RequiredDocuments implements LinkExtractor {
 
     @Override
     public long getRetainedBytes() {
-        return copies.getRetainedBytes() + extractor.getRetainedBytes() + (long) ENTRY_BYTES * copiesByIndex.size();
+        return copies.getRetainedBytes()
+                + extractor.getRetainedBytes()
+                + (long) ENTRY_BYTES * (copiesByIndex.size() + rolesByCopyIndex.size());
     }
 
     private void requireDocument(Document copy) {
@@ -108,7 +136,8 @@ public final class RequiredDocuments implements LinkExtractor {
             document = documents.addLink(NONE, NONE, copy.getUrlTerm(), supplier, NO_VISIT);
         }
         if (document == null) {
-            throw createFailure(copy, "it is outside reachability.within");
+            settleCopy(copy, OUT_OF_SCOPE, IntArrays.EMPTY_ARRAY);
+            return;
         }
         documents.markUnconditional(document);
         documents.getRedirects().lowerDepth(document, copy.getRedirectDepth());
@@ -122,17 +151,65 @@ public final class RequiredDocuments implements LinkExtractor {
     }
 
     private void copyOutcome(Document document) {
-        DocumentOutcome outcome = requireNonNull(document.getOutcome());
-        if (outcome.reason() != null || outcome.kind() == Outcome.DENIED || outcome.kind() == Outcome.NOT_RDF) {
-            throw createFailure(document, describeOutcome(outcome));
-        }
-        Document copy = copiesByIndex.get(document.getIndex());
-        copies.settleDocument(copy, outcome, document.copyTriples());
-        extractor.onDocumentSettled(copy);
+        settleCopy(
+                copiesByIndex.get(document.getIndex()), requireNonNull(document.getOutcome()), document.copyTriples());
         unsettledCount--;
     }
 
+    private void settleCopy(Document copy, DocumentOutcome outcome, int[] triples) {
+        copies.settleDocument(copy, outcome, triples);
+        checkOutcome(copy, rolesByCopyIndex.get(copy.getIndex()));
+        extractor.onDocumentSettled(copy);
+    }
+
+    private Role getRole(int profilePredicate) {
+        if (profilePredicate == NONE) {
+            return Role.PATH_TERM;
+        }
+        return profilePredicate == dictionary.internNode(Vocabulary.PREFERENCES_FILE)
+                ? Role.PREFERENCES_FILE
+                : Role.EXTENDED_PROFILE;
+    }
+
+    private void addRole(Document copy, Role role) {
+        Role knownRole = rolesByCopyIndex.get(copy.getIndex());
+        if (knownRole == null || knownRole.compareTo(role) < 0) {
+            rolesByCopyIndex.put(copy.getIndex(), role);
+            if (copy.isSettled()) {
+                checkOutcome(copy, role);
+            }
+        }
+    }
+
+    private void checkOutcome(Document copy, Role role) {
+        DocumentOutcome outcome = requireNonNull(copy.getOutcome());
+        Document redirectTarget = copy.getRedirectTarget();
+        if (redirectTarget != null) {
+            addRole(redirectTarget, role);
+        } else if (outcome.reason() != null
+                || (outcome instanceof DocumentOutcome.Unread && outcome.kind() != Outcome.ABSENT)) {
+            String url = dictionary.decodeTerm(copy.getUrlTerm()).value();
+            if (!isTolerated(outcome, role)) {
+                throw new LtqException(
+                        ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE,
+                        "the required document " + url + " is unavailable: " + describeOutcome(outcome));
+            }
+            if (hint == null) {
+                hint = "The required path could not look for links in <" + url + ">: " + describeOutcome(outcome) + ".";
+            }
+        }
+    }
+
+    private static boolean isTolerated(DocumentOutcome outcome, Role role) {
+        return outcome.reason() == null
+                && role != Role.PATH_TERM
+                && (outcome.kind() != Outcome.DENIED || role == Role.PREFERENCES_FILE);
+    }
+
     private static String describeOutcome(DocumentOutcome outcome) {
+        if (outcome.equals(OUT_OF_SCOPE)) {
+            return "it is outside reachability.within";
+        }
         StringBuilder text = new StringBuilder(outcome.kind().getWireName());
         if (outcome.reason() != null) {
             text.append(", ").append(outcome.reason().getWireName());
@@ -143,12 +220,5 @@ public final class RequiredDocuments implements LinkExtractor {
                     .append(unread.detail() == null ? "" : ", " + unread.detail());
         }
         return text.toString();
-    }
-
-    private LtqException createFailure(Document document, String cause) {
-        return new LtqException(
-                ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE,
-                "the required document "
-                        + dictionary.decodeTerm(document.getUrlTerm()).value() + " is unavailable: " + cause);
     }
 }

@@ -61,7 +61,7 @@ final class VisitTable {
         return records.getField(visit, PARENT);
     }
 
-    /** Returns whether the document is in the term's extended profile, whose own profile links are not followed. */
+    /** Returns whether the document is in the term's extended profile. */
     boolean isInProfile(int visit) {
         return records.getField(visit, IS_IN_PROFILE) != 0;
     }

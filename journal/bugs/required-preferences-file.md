@@ -1,0 +1,26 @@
+# `required` missed the preferences file, and failed on a homepage
+
+**Found by** an independent test of the fixes, run by a model. Script: `answers-required-misses-preferences-file`.
+
+**Symptom.** Under `solid` and `all`, a failing block list that the `pim:preferencesFile` linked made a blocked user appear. And since
+[the earlier fix](required-extended-profile.md), every query with `required` failed for a user whose profile has `foaf:isPrimaryTopicOf` an HTML page.
+
+**Cause.** The path looked in fewer documents than these rules read, and treated a document in which it only looks for a link like the block list itself.
+
+**Fix.** Under `solid` and `all`, a step also looks in the preferences file, and in the profiles that these link in turn. `RequiredDocuments` records why
+each document is required, and the strongest reason decides, whatever the order of responses:
+
+| Outcome | On the path | Extended profile | Preferences file |
+| --- | --- | --- | --- |
+| `failed`, `skipped`, `anonymous_copy` | error | error | error |
+| `denied` | error | error | hint |
+| `not_rdf`, outside `within` | error | hint | hint |
+
+A hint stands where no repetition of the query would find a link, and where an error would hit ordinary users: every preferences file is denied to all but its owner.
+For `not_rdf`, this narrows the contract's text. The verifier follows the same table.
+
+**Not chosen.** An error only if the path finds no link elsewhere: users without a block list would get none of their answers, and a second list would still be missed.
+
+**Cost.** An owner who is not signed in, or whose extended profile is served as HTML, gets only the hint. A link in any other document that `solid` happens to read is not required.
+
+**Tests.** `RequiredDocumentsTest`, `AnswerVerifierTest.acceptsExtendedProfileThatIsNotRdfUnlessPathEntersIt`.
