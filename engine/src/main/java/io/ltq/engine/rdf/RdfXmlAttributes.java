@@ -10,21 +10,6 @@ import org.xml.sax.Attributes;
 
 /** The attributes of one RDF/XML element, divided into those of the syntax and those that state properties. */
 final class RdfXmlAttributes {
-    /** The local names that are neither types nor properties. */
-    static final Set<String> SYNTAX_NAMES = Set.of(
-            "RDF",
-            "ID",
-            "about",
-            "parseType",
-            "resource",
-            "nodeID",
-            "datatype",
-            "aboutEach",
-            "aboutEachPrefix",
-            "bagID",
-            "Description",
-            "li");
-
     /** Documents from before 2004 write these without a namespace. */
     private static final Set<String> UNQUALIFIED_NAMES = Set.of("ID", "about", "resource", "parseType", "type");
 
@@ -39,7 +24,7 @@ final class RdfXmlAttributes {
             String namespace = attributes.getURI(index).isEmpty() && UNQUALIFIED_NAMES.contains(localName)
                     ? Vocabulary.RDF_NAMESPACE
                     : attributes.getURI(index);
-            if (namespace.equals(Vocabulary.RDF_NAMESPACE) && SYNTAX_NAMES.contains(localName)) {
+            if (namespace.equals(Vocabulary.RDF_NAMESPACE) && Vocabulary.RDF_XML_SYNTAX_NAMES.contains(localName)) {
                 syntaxValuesByName.put(localName, attributes.getValue(index));
             } else if (!attributes.getQName(index).regionMatches(true, 0, "xml", 0, "xml".length())) {
                 properties.add(new Property(namespace, localName, attributes.getValue(index)));

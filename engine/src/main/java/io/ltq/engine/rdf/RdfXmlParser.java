@@ -331,7 +331,7 @@ final class RdfXmlParser extends DefaultHandler2 {
         if (namespace.isEmpty()) {
             throw createError("the name " + localName + " has no namespace");
         }
-        if (namespace.equals(RDF_NAMESPACE) && RdfXmlAttributes.SYNTAX_NAMES.contains(localName)) {
+        if (namespace.equals(RDF_NAMESPACE) && Vocabulary.RDF_XML_SYNTAX_NAMES.contains(localName)) {
             throw createError("the element rdf:" + localName + " is not allowed here");
         }
         return terms.resolveIri(element.base, namespace + localName);

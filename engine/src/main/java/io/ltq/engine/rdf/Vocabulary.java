@@ -2,6 +2,8 @@ package io.ltq.engine.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Set;
+
 /** The IRIs that parsers produce without reading them, in {@link TermEncoding}. They must not be modified. */
 @SuppressWarnings("MutablePublicArray")
 public final class Vocabulary {
@@ -18,6 +20,21 @@ public final class Vocabulary {
     public static final byte[] XSD_INTEGER = encodeXsdIri("integer");
     public static final byte[] XSD_DECIMAL = encodeXsdIri("decimal");
     public static final byte[] XSD_DOUBLE = encodeXsdIri("double");
+
+    /** The local names in the RDF namespace that RDF/XML cannot use for a type or a property. */
+    public static final Set<String> RDF_XML_SYNTAX_NAMES = Set.of(
+            "RDF",
+            "ID",
+            "about",
+            "parseType",
+            "resource",
+            "nodeID",
+            "datatype",
+            "aboutEach",
+            "aboutEachPrefix",
+            "bagID",
+            "Description",
+            "li");
 
     private Vocabulary() {}
 

@@ -9,13 +9,13 @@ import com.google.common.xml.XmlEscapers;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.RdfTerm;
+import io.ltq.engine.rdf.Vocabulary;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Set;
 import javax.xml.XMLConstants;
 import org.apache.jena.util.SplitIRI;
 import org.apache.jena.vocabulary.RDF;
@@ -25,21 +25,6 @@ import org.apache.jena.vocabulary.RDF;
  * element declares its own namespace, so the writer keeps no table of them.
  */
 final class RdfXmlWriter {
-    /** The names that the grammar excludes as property elements, and {@code li}, which a parser renumbers. */
-    private static final Set<String> RESERVED_RDF_NAMES = Set.of(
-            "RDF",
-            "ID",
-            "about",
-            "parseType",
-            "resource",
-            "nodeID",
-            "datatype",
-            "Description",
-            "aboutEach",
-            "aboutEachPrefix",
-            "bagID",
-            "li");
-
     private static final Escaper ATTRIBUTE_ESCAPER = XmlEscapers.xmlAttributeEscaper();
 
     /** A parser would turn a literal carriage return into a line feed. */
@@ -134,7 +119,7 @@ final class RdfXmlWriter {
         int splitIndex = SplitIRI.splitXML10(iri);
         String namespace = iri.substring(0, splitIndex);
         String localName = iri.substring(splitIndex);
-        boolean isReservedRdfName = namespace.equals(RDF.uri) && RESERVED_RDF_NAMES.contains(localName);
+        boolean isReservedRdfName = namespace.equals(RDF.uri) && Vocabulary.RDF_XML_SYNTAX_NAMES.contains(localName);
         if (isReservedRdfName || localName.isEmpty() || namespace.equals(XMLConstants.XMLNS_ATTRIBUTE_NS_URI)) {
             throw new LtqException(
                     ErrorCode.NOT_ACCEPTABLE,
