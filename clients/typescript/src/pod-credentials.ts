@@ -1,5 +1,5 @@
 import type { PodCredential } from "./protocol.js";
-import { findUserKey } from "./token-claims.js";
+import { findUserKey, isKnownUnexpired } from "./token-claims.js";
 
 const MAX_OWNER_COUNT = 10_000;
 const POLL_INTERVAL_MS = 500;
@@ -47,8 +47,10 @@ export class StreamCredential {
   async selectForSubmission(source: CredentialSource): Promise<PodCredential | undefined> {
     this.#isSubmitted = true;
     const current = this.#fixed ?? (await source.getPodCredential());
-    // Without an issuer, a bearer token owns the idempotency key, so its renewal would start a second query.
-    if (this.#sent?.type === "bearer" && hasSameUser(this.#sent, current)) return this.#sent;
+    // Without an issuer, a bearer token owns the idempotency key, so its renewal could start a second query.
+    // That is preferable to a query with an expired token, which loses rows.
+    const sent = this.#sent;
+    if (sent?.type === "bearer" && isKnownUnexpired(sent.token) && hasSameUser(sent, current)) return sent;
     return this.#recordSending(current);
   }
 

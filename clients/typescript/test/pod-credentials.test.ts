@@ -129,12 +129,26 @@ test("resumes its own query with the latest token of that query's user", async (
 
 test("repeats a submission with its first bearer token, which may be the owner of its key", async (context) => {
   const node = await startMockNode(context, (response) => response.destroy(), respondWith(ACCEPTED, ROW, END));
-  const getPodCredential = () => createCredential(createJwt("alice", node.requests.length));
+  const getPodCredential = () => createCredential(createJwt("alice", Date.now() / 1000 + 3600 + node.requests.length));
 
   await new LtqClient({ servers: [node.url], getPodCredential }).streamQuery(REQUEST).collectResult();
 
   assert.deepEqual(node.requests[1], node.requests[0]);
 });
+
+for (const [description, firstToken, renewedToken] of [
+  ["has expired", createJwt("alice", 1), createJwt("alice", Date.now() / 1000 + 3600)],
+  ["states no expiry", "first", "renewed"],
+] as const) {
+  test(`repeats a submission with the renewed bearer token if the first ${description}`, async (context) => {
+    const node = await startMockNode(context, (response) => response.destroy(), respondWith(ACCEPTED, ROW, END));
+    const getPodCredential = () => createCredential(node.requests.length === 0 ? firstToken : renewedToken);
+
+    await new LtqClient({ servers: [node.url], getPodCredential }).streamQuery(REQUEST).collectResult();
+
+    assert.ok(JSON.stringify(node.requests[1]).includes(renewedToken));
+  });
+}
 
 test("finds its own query on a cluster that ignores tokens", async (context) => {
   const podCredential = createCredential("pod-token");

@@ -109,8 +109,8 @@ function readUserClaims(token) {
   try {
     const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes));
-    return { iss, webid, sub };
+    const { iss, webid, sub, exp } = JSON.parse(new TextDecoder().decode(bytes));
+    return { iss, webid, sub, exp };
   } catch {
     return {};
   }
@@ -119,6 +119,9 @@ function findUserKey(token) {
   const { iss, webid, sub } = readUserClaims(token);
   const subject = webid ?? sub;
   return subject === void 0 ? void 0 : JSON.stringify([iss, subject]);
+}
+function isKnownUnexpired(token) {
+  return 1e3 * (readUserClaims(token).exp ?? 0) > Date.now();
 }
 
 // typescript/src/pod-credentials.ts
@@ -152,7 +155,8 @@ var StreamCredential = class {
   async selectForSubmission(source) {
     this.#isSubmitted = true;
     const current = this.#fixed ?? await source.getPodCredential();
-    if (this.#sent?.type === "bearer" && hasSameUser(this.#sent, current)) return this.#sent;
+    const sent = this.#sent;
+    if (sent?.type === "bearer" && isKnownUnexpired(sent.token) && hasSameUser(sent, current)) return sent;
     return this.#recordSending(current);
   }
   /** Returns the credential for a resume of the query `id`. */
