@@ -180,16 +180,14 @@ final class Node implements AutoCloseable {
 
     /** A failure only leaves the node cold. */
     private void warmUp(EngineThreads threads) {
-        Duration duration = config.options().warmUpDuration;
-        long startNanos = System.nanoTime();
         WarmUp warmUp = new WarmUp(
                 config.options().fetch.toConfig(),
                 config.api().certificates(),
                 config.log().directory().resolveSibling("warm-up"),
                 threads);
         try {
-            if (!duration.isZero()) {
-                long documentCount = warmUp.runQueries(clients -> System.nanoTime() - startNanos >= duration.toNanos());
+            long documentCount = warmUp.runQueries(config.options().warmUpDuration);
+            if (documentCount > 0) {
                 LOG.info("Warmed up: documents_read={}", documentCount);
             }
         } catch (IOException | RuntimeException exception) {

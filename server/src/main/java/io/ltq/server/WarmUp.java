@@ -27,6 +27,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -58,6 +59,16 @@ record WarmUp(
                     forward.getLocalPort(),
                     "http://" + HOST + ":" + api.getLocalPort());
         }
+    }
+
+    /** Blocks for {@code duration}, and returns the number of documents that the queries read. */
+    long runQueries(Duration duration) throws IOException, InterruptedException {
+        if (duration.isZero()) {
+            deleteDirectory();
+            return 0;
+        }
+        long startNanos = System.nanoTime();
+        return runQueries(clients -> System.nanoTime() - startNanos >= duration.toNanos());
     }
 
     /** Blocks until {@code isFinished} accepts the calls so far, and returns the number of documents that the queries read. */

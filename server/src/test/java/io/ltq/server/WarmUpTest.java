@@ -4,12 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.fetch.FetchConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+    @Test
+    void deletesFilesOfAnInterruptedRunEvenIfDisabled(@TempDir Path directory) throws Exception {
+        Path warmUpDirectory = directory.resolve("warm-up");
+        Files.createDirectories(warmUpDirectory.resolve("warm-up-1"));
+        try (ResourceStack resources = new ResourceStack()) {
+            WarmUp warmUp = new WarmUp(FetchConfig.DEFAULT, null, warmUpDirectory, EngineThreads.start(resources));
+
+            assertThat(warmUp.runQueries(Duration.ZERO)).isZero();
+        }
+        assertThat(warmUpDirectory).doesNotExist();
+    }
+
     @Test
     @Timeout(120)
     void completesQueriesThroughEncryptedConnectionsAndLeavesNoFile(@TempDir Path directory) throws Exception {
