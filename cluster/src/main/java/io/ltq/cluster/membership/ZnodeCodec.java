@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ltq.api.Json;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.fetch.FetchPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +19,20 @@ final class ZnodeCodec {
     /** Format 2 adds the shard tables. A release that would ignore them must not read it. */
     private static final int VIEW_FORMAT_VERSION = 2;
 
+    /** A view has up to three policies of this size, and ZooKeeper closes the session that writes over 1 MiB. */
+    private static final int MAX_POLICY_BYTES = 256 << 10;
+
     private ZnodeCodec() {}
+
+    /** Throws an {@link IllegalArgumentException} if views with {@code policy} could become too large to store. */
+    static void validatePolicySize(FetchPolicy policy) {
+        int byteCount = encodeView(ClusterView.createEmpty("", policy)).length;
+        if (byteCount > MAX_POLICY_BYTES) {
+            throw new IllegalArgumentException("the policy has " + byteCount
+                    + " bytes after compression, expected at most " + MAX_POLICY_BYTES
+                    + "; replace lists of hosts by wildcards");
+        }
+    }
 
     static byte[] encodeView(ClusterView view) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();

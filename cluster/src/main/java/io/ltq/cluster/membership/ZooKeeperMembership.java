@@ -112,9 +112,10 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
      * Replaces version {@code expectedVersion} of the policy on all nodes. New pod patterns pause fetching for about 4 s.
      *
      * @return false if that version is not the current one; fails with {@code unavailable} without a quorum
-     * @throws IllegalArgumentException if {@code newPolicy} is invalid
+     * @throws IllegalArgumentException if {@code newPolicy} is invalid or too large
      */
     public CompletableFuture<Boolean> updatePolicy(int expectedVersion, FetchPolicy newPolicy) {
+        ZnodeCodec.validatePolicySize(newPolicy);
         FetchPolicy validated = PodLocator.of(newPolicy).getPolicy();
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +44,10 @@ class ZooKeeperMembershipTest {
 
             FetchPolicy invalid = new FetchPolicy(List.of("no URL"), List.of(), List.of(), List.of(), true);
             assertThatIllegalArgumentException().isThrownBy(() -> nodes.get(1).updatePolicy(1, invalid));
+            FetchPolicy oversized = new FetchPolicy(List.of(), createRandomOrigins(40_000), List.of(), List.of(), true);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> nodes.get(1).updatePolicy(1, oversized))
+                    .withMessageContaining("at most 262144");
             FetchPolicy policy = SimulatedCluster.createPolicy("other");
             assertThat(nodes.get(1).updatePolicy(1, policy))
                     .succeedsWithin(TIMEOUT)
@@ -81,6 +86,13 @@ class ZooKeeperMembershipTest {
             }
             waitUntilMinPermitCountIs(10);
         }
+    }
+
+    private static List<String> createRandomOrigins(int count) {
+        return new Random(1)
+                .longs(count)
+                .mapToObj(value -> "https://h" + Long.toHexString(value) + ".test")
+                .toList();
     }
 
     private void startNodes(CoordinatorClients clients) {

@@ -1,5 +1,7 @@
 package io.ltq.fetch.pod;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import io.netty.util.AsciiString;
@@ -10,12 +12,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
     /** The lower half of the shards is divided among the named origins, and all other pods share the upper half. */
     private static final int HALF_SHARD_COUNT = SendAuthority.SHARD_COUNT / 2;
+
+    /** Of two patterns that match, the one with more path segments applies, whatever their order in the policy. */
+    private static final Comparator<UrlPattern> DEEPEST_FIRST = Comparator.comparingInt(pattern -> -pattern.getDepth());
 
     private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
 
@@ -37,21 +44,24 @@ public final class PodLocator {
         bearerOrigins = new OriginSet(policy.bearerOrigins(), "--bearer-origin");
         uniformOrigins = new OriginSet(policy.uniformOrigins(), "--uniform-origin");
         http2Origins = new OriginSet(policy.http2Origins(), "--http2-origin");
-        // Of two patterns that match, the one with more path segments applies, whatever their order in the policy.
         List<UrlPattern> patterns = policy.podPatterns().stream()
                 .map(text -> UrlPattern.parse(text, "--pod-pattern"))
-                .sorted(Comparator.comparingInt(pattern -> -pattern.getDepth()))
+                .sorted(DEEPEST_FIRST)
                 .toList();
         maxPatternDepth = patterns.isEmpty() ? 0 : patterns.get(0).getDepth();
         wildcardHostPatterns =
                 patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
         // Only the paths of a named origin's patterns are matched. Sharing equal ones saves cache misses.
         Map<List<String>, List<UrlPattern>> patternsByPaths = new HashMap<>();
+        Map<String, List<UrlPattern>> patternsByOrigin =
+                patterns.stream().collect(Collectors.groupingBy(UrlPattern::getOrigin));
         for (UrlPattern pattern : patterns) {
             String origin = pattern.getOrigin();
             if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(origin)) {
-                List<UrlPattern> applicable = patterns.stream()
-                        .filter(other -> other.matchesOrigin(origin))
+                List<UrlPattern> applicable = Stream.concat(
+                                requireNonNull(patternsByOrigin.get(origin)).stream(),
+                                wildcardHostPatterns.stream().filter(other -> other.matchesOrigin(origin)))
+                        .sorted(DEEPEST_FIRST)
                         .toList();
                 List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
                         applicable.stream().map(UrlPattern::getPath).toList(), unused -> applicable);

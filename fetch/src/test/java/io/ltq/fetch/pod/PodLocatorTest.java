@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.fetch.FetchPolicy;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +23,18 @@ class PodLocatorTest {
             List.of("https://*.sub.test"),
             List.of(),
             false));
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void compilesOneHundredThousandNamedOrigins() {
+        List<String> patterns = IntStream.range(0, 100_000)
+                .mapToObj(index -> "https://pods-" + index + ".example.test/*/")
+                .toList();
+
+        PodLocator large = PodLocator.of(new FetchPolicy(patterns, List.of(), List.of(), List.of(), false));
+
+        assertThat(large.getNamedOriginCount()).isEqualTo(100_000);
+    }
 
     @ParameterizedTest
     @CsvSource({
