@@ -3,6 +3,7 @@ package io.ltq.server;
 import static io.ltq.server.ApiClient.selectValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.nimbusds.jose.JOSEException;
@@ -123,6 +124,23 @@ class QueryCredentialTest {
                 .close();
 
         assertThat(cluster.pods.updatedCredentials).containsExactly(SECOND);
+    }
+
+    @ParameterizedTest(name = "isTakenOver={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesARenewalWithTheTokenOfAnotherUser(boolean isTakenOver) {
+        PodCredential alice = new PodCredential.Bearer(cluster.issuer.mintToken("alice"));
+        PodCredential bob = new PodCredential.Bearer(cluster.issuer.mintToken("bob"));
+        String queryId = executor.client().withToken(null).startHeldQuery(alice).getQueryId();
+        if (isTakenOver) {
+            cluster.members.remove(executor.member());
+        }
+
+        assertThatThrownBy(() -> anonymousClient.withPodCredential(alice).resumeQuery(queryId, 3, bob))
+                .hasMessageContaining("another user");
+
+        assertThat(cluster.pods.updatedCredentials).isEmpty();
+        assertThat(cluster.getClaimCount(queryId)).isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.ltq.fetch.credential;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.ltq.api.Json;
+import io.ltq.api.PodCredential;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -27,6 +28,14 @@ public final class TokenClaims {
         } catch (IOException | IllegalArgumentException opaqueToken) {
             return new TokenClaims(MissingNode.getInstance());
         }
+    }
+
+    /** Returns the claims of the token in {@code credential}, or none if it has no token. */
+    public static TokenClaims parseCredential(@Nullable PodCredential credential) {
+        if (credential instanceof PodCredential.Bearer bearer) {
+            return parseToken(bearer.token());
+        }
+        return parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
     }
 
     /** Returns the claims {@code iss}, {@code webid} and {@code sub}, or null if the token names no user. */

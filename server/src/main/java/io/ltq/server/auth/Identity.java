@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.fetch.credential.TokenClaims;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,13 @@ public record Identity(
                 null,
                 null,
                 CREDENTIAL_PREFIX + keyHash + " " + hashValue(tokenUser != null ? tokenUser : dpop.token()));
+    }
+
+    /** Returns whether both credentials are JWTs that name their users, and those differ. */
+    public static boolean haveDifferentUsers(@Nullable PodCredential first, @Nullable PodCredential second) {
+        List<String> firstUser = TokenClaims.parseCredential(first).findUser();
+        List<String> secondUser = TokenClaims.parseCredential(second).findUser();
+        return firstUser != null && secondUser != null && !firstUser.equals(secondUser);
     }
 
     private static String hashValue(Object value) {

@@ -43,8 +43,8 @@ final class CredentialUpdater {
 
     /** A token that was issued later may expire sooner, so {@code exp} only decides where {@code iat} does not. */
     private static boolean isOutdated(PodCredential candidate, PodCredential current) {
-        TokenClaims candidateClaims = parseClaims(candidate);
-        TokenClaims currentClaims = parseClaims(current);
+        TokenClaims candidateClaims = TokenClaims.parseCredential(candidate);
+        TokenClaims currentClaims = TokenClaims.parseCredential(current);
         int issueOrder = compareTimes(candidateClaims.findIssueMillis(), currentClaims.findIssueMillis());
         int expiryOrder = compareTimes(candidateClaims.findExpiryMillis(), currentClaims.findExpiryMillis());
         return candidate instanceof PodCredential.Withheld
@@ -54,12 +54,5 @@ final class CredentialUpdater {
 
     private static int compareTimes(OptionalLong left, OptionalLong right) {
         return left.isPresent() && right.isPresent() ? Long.compare(left.getAsLong(), right.getAsLong()) : 0;
-    }
-
-    private static TokenClaims parseClaims(PodCredential credential) {
-        if (credential instanceof PodCredential.Bearer bearer) {
-            return TokenClaims.parseToken(bearer.token());
-        }
-        return TokenClaims.parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
     }
 }

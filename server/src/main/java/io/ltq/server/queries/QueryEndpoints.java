@@ -166,8 +166,14 @@ public final class QueryEndpoints {
     /** The header wins, so that a resume can replace the credential to which the query belongs. */
     private static Identity bindIdentity(Identity identity, ApiCall call, QueryIntent intent) {
         String header = call.getRequest().getHeader(PodCredential.HEADER_NAME);
-        return identity.bindTo(header == null ? null : JsonBodies.decodeObject(header, PodCredential.class))
-                .bindTo(intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null);
+        PodCredential owner = header == null ? null : JsonBodies.decodeObject(header, PodCredential.class);
+        PodCredential renewal = intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null;
+        if (identity.owner() == null && Identity.haveDifferentUsers(owner, renewal)) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST,
+                    "podCredential belongs to another user than the credential in " + PodCredential.HEADER_NAME);
+        }
+        return identity.bindTo(owner).bindTo(renewal);
     }
 
     private Future<Identity> authenticateUser(ApiCall call) {

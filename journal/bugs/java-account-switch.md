@@ -1,0 +1,11 @@
+# An account switch in the Java client put the next user's rows into the previous user's answer
+
+**Found by** an independent test of the clients, run by a model: `clients-java-account-switch-mixes-users`. It was a regression of the fix for a client that could not find its own query.
+
+**Cause.** On a cluster without an issuer, a resume names the query's owner in `Ltq-Pod-Credential` and brings the renewed credential in its body. The node installed whatever the body had. Only the TypeScript client compared the two users.
+
+**Fix.** The node compares them, for every client and for takeovers too, and answers `invalid_request` if both are JWTs of different users.
+
+**Cost.** After the switch, the Java client's stream continues with the first user's token, and ends with that error at its next resume. A token that is no JWT names no user, so it passes.
+
+**Test.** `QueryCredentialTest.refusesARenewalWithTheTokenOfAnotherUser`.
