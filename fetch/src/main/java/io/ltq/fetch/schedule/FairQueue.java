@@ -1,8 +1,8 @@
 package io.ltq.fetch.schedule;
 
 import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
-import static java.util.Comparator.comparingLong;
 
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * turns one send interval apart, from their arrival. So users take turns, and yet a newcomer passes a short visit's requests
  * only in their first second, after which they can rely on their position. The turns of background requests count from
  * when they were due for promotion, so an older query keeps its position when its requests move to another owner.
+ *
+ * <p>A lane that has outgrown its base rank leaves every second of its turns to the lane with the least demand. Otherwise a few
+ * long reads near their seeds would keep a single request waiting beyond its deadline.
  *
  * <p>A request that ended or changed lanes is dropped when it is next seen. Confined to the pod's event loop.
  */
@@ -80,6 +82,10 @@ final class FairQueue {
             return baseRank + 2 * (Integer.SIZE - Integer.numberOfLeadingZeros((totalCount - 1) / baseSize));
         }
 
+        boolean exceedsBaseRank() {
+            return getRank() > baseRank;
+        }
+
         boolean isEmpty() {
             while (!requests.isEmpty() && hasLeftLane(requests.element())) {
                 requests.remove();
@@ -88,8 +94,13 @@ final class FairQueue {
         }
     }
 
-    private static final Comparator<Lane> LANE_ORDER =
-            comparingInt(Lane::getRank).thenComparingLong(lane -> lane.requests.element().turnNanos);
+    private record Entry(Lane lane, PodRequest request) {}
+
+    private static final Comparator<Entry> RANK_ORDER =
+            comparingInt((Entry entry) -> entry.lane().getRank()).thenComparingLong(entry -> entry.request().turnNanos);
+
+    private static final Comparator<Entry> DEMAND_ORDER =
+            comparingInt((Entry entry) -> entry.lane().totalCount).thenComparing(RANK_ORDER);
 
     /** A lane is retained after its completion, even without requests. */
     private final Map<LaneKey, Lane> lanesByKey = new HashMap<>(2);
@@ -99,6 +110,7 @@ final class FairQueue {
 
     private final ArrayDeque<PodRequest> sharedLane = new ArrayDeque<>(1);
     private boolean sharedLaneHasTurn = true;
+    private boolean leastDemandHasTurn;
 
     /** Adds a new request, or moves a queued one that has become shared. Its turn is not before {@code dueNanos}. */
     void addRequest(PodRequest request, long dueNanos, long nowNanos) {
@@ -171,7 +183,12 @@ final class FairQueue {
         }
         sharedLaneHasTurn = true;
         lanes.removeIf(Lane::isEmpty);
-        return Collections.min(lanes, LANE_ORDER).requests.remove();
+        Lane lane = findFirstLane(RANK_ORDER);
+        if (lane.exceedsBaseRank()) {
+            lane = leastDemandHasTurn ? findFirstLane(DEMAND_ORDER) : lane;
+            leastDemandHasTurn = !leastDemandHasTurn;
+        }
+        return lane.requests.remove();
     }
 
     /** Returns the shared requests, then the others in the order in which they will be sent if no more arrive. */
@@ -179,18 +196,25 @@ final class FairQueue {
         sharedLane.removeIf(request -> request.state != PodRequest.State.QUEUED);
         lanes.forEach(lane -> lane.requests.removeIf(FairQueue::hasLeftLane));
         lanes.removeIf(Lane::isEmpty);
-        Map<Integer, List<PodRequest>> requestsByRank = new TreeMap<>();
-        for (Lane lane : lanes) {
-            requestsByRank
-                    .computeIfAbsent(lane.getRank(), rank -> new ArrayList<>())
-                    .addAll(lane.requests);
+        List<Entry> entries = new ArrayList<>();
+        lanes.forEach(lane -> lane.requests.forEach(request -> entries.add(new Entry(lane, request))));
+        Iterator<Entry> byDemand = entries.stream().sorted(DEMAND_ORDER).iterator();
+        Set<PodRequest> requests = new LinkedHashSet<>(sharedLane);
+        boolean yields = leastDemandHasTurn;
+        for (Entry entry : entries.stream().sorted(RANK_ORDER).toList()) {
+            while (entry.lane().exceedsBaseRank() && !requests.contains(entry.request())) {
+                Entry next = yields ? byDemand.next() : entry;
+                if (requests.add(next.request())) {
+                    yields = !yields;
+                }
+            }
+            requests.add(entry.request());
         }
-        List<PodRequest> requests = new ArrayList<>(sharedLane);
-        for (List<PodRequest> equallyRanked : requestsByRank.values()) {
-            equallyRanked.sort(comparingLong(request -> request.turnNanos));
-            requests.addAll(equallyRanked);
-        }
-        return requests;
+        return new ArrayList<>(requests);
+    }
+
+    private Lane findFirstLane(Comparator<Entry> order) {
+        return Collections.min(lanes, comparing(lane -> new Entry(lane, lane.requests.element()), order));
     }
 
     /** A lane outlasts a query, so that a user who repeats a long read does not regain a newcomer's rank and starve the others. */

@@ -83,6 +83,39 @@ class SaturatedPodTest {
         assertThat(visit).hasSize(documentCount).allMatch(Demand::isRead);
     }
 
+    /** After a failover the pod has no lanes, and the readers' extended deadlines keep all their requests queued. */
+    @ParameterizedTest
+    @CsvSource({"BACKGROUND,1", "BACKGROUND,7", "NORMAL,1", "NORMAL,12"})
+    void servesShortVisitBehindSimultaneousLongReadsNearSeed(FetchPriority priority, int documentCount) {
+        pods.priority = FetchPriority.NEAR_SEED;
+        for (int user = 0; user < 4; user++) {
+            pods.requestDocuments("user" + user, "/pod/" + user + "-", 20);
+        }
+        pods.runFor(500);
+
+        pods.priority = priority;
+        pods.queryAgeSeconds = 3;
+        List<Demand> visit = pods.requestDocuments("visitor", "/pod/", documentCount);
+        pods.runFor(7000);
+
+        assertThat(visit).extracting(Demand::getReason).containsOnlyNulls();
+        assertThat(visit).allMatch(Demand::isRead);
+    }
+
+    @Test
+    void servesLongReadNearSeedBesideManyShortVisits() {
+        for (int user = 0; user < 14; user++) {
+            pods.requestDocuments("user" + user, "/pod/" + user + "-", 5);
+        }
+        pods.runFor(500);
+
+        pods.priority = FetchPriority.NEAR_SEED;
+        List<Demand> lists = pods.requestDocuments("owner", "/pod/list", 11);
+        pods.runFor(4000);
+
+        assertThat(lists).allMatch(Demand::isRead);
+    }
+
     @Test
     void keepsVisitThatFitsItsDeadlineWhileAFewUsersAreShed() {
         pods.priority = FetchPriority.NEAR_SEED;
