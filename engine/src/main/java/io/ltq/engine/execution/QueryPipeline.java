@@ -118,9 +118,12 @@ final class QueryPipeline {
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
-        evaluationDeadline.startTimer(context.getTimeoutNanos());
         guardDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
-        guardDeadline.startTimer(context.getTimeoutNanos());
+        // A restoration repeats the work of any number of executors, perhaps more slowly. Only the CPU limit bounds it.
+        if (!hasPinnedDocuments) {
+            evaluationDeadline.startTimer(context.getTimeoutNanos());
+            guardDeadline.startTimer(context.getTimeoutNanos());
+        }
     }
 
     void startSlice() {
@@ -339,6 +342,9 @@ final class QueryPipeline {
         }
         phase = Phase.TRAVERSING;
         evaluationDeadline.stopTimer();
+        if (hasPinnedDocuments) {
+            guardDeadline.startTimer(context.getTimeoutNanos());
+        }
         deadlineUpdatedAtNanos = timings.getNowNanos();
         baseDeadlineNanos = timings.getNowNanos() + context.getTimeoutNanos();
     }

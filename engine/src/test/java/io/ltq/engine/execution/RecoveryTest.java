@@ -19,6 +19,7 @@ import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchResult;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,33 @@ class RecoveryTest {
                         .setReachability(Reachability.ofPath(":follows")));
 
         QueryHandle query = simulation.awaitResult(engine.cancelInterruptedQuery(log.getRecords(), log));
+        simulation.awaitResult(query.getStopFuture());
+
+        assertThat(query.getTerminalEvent()).isInstanceOf(QueryEvent.End.class);
+    }
+
+    @Test
+    void restoresQueryMoreSlowlyThanItsTimeout() {
+        web.putTurtle(
+                "fast",
+                IntStream.range(0, 2_500)
+                        .mapToObj(index -> "<p" + index + "> :time " + index + " .")
+                        .collect(joining()));
+        SimulatedLog log = interruptQuery(
+                Simulation.createRequest("SELECT ?a { ?a :time ?x . ?b :time ?y FILTER(?y - ?x = 2499) }")
+                        .setSeeds(List.of(SimulatedWeb.ORIGIN + "me"))
+                        .setReachability(Reachability.ofPath(":follows"))
+                        .setTimeoutMs(2_000));
+        web.setDelayMillis(path -> 10);
+        CompletableFuture<QueryHandle> resume = engine.resumeQuery(log.getRecords(), Caller.ANONYMOUS, log);
+
+        simulation.getScheduler().runUntil(() -> {
+            boolean isPastTimeout = engine.getStatistics().getCpuNanos() > 3_000_000_000L;
+            // The first reading starts a slice, so the second is charged to the restoration.
+            simulation.getScheduler().schedulePause(1, isPastTimeout ? 0 : 1_000);
+            return isPastTimeout;
+        });
+        QueryHandle query = simulation.awaitResult(resume);
         simulation.awaitResult(query.getStopFuture());
 
         assertThat(query.getTerminalEvent()).isInstanceOf(QueryEvent.End.class);
