@@ -123,6 +123,11 @@ public final class BodyBudget {
             }
         }
 
+        /** Returns the most that the query may hold in several bodies. */
+        long getShareBytes() {
+            return maxBytes / QUERY_SHARE_DIVISOR;
+        }
+
         boolean hasHolds() {
             return hasHolds;
         }
@@ -165,7 +170,7 @@ public final class BodyBudget {
         }
 
         private boolean hasRoom(int byteCount) {
-            return chargedBytes == 0 || chargedBytes + byteCount <= maxBytes / QUERY_SHARE_DIVISOR;
+            return chargedBytes == 0 || chargedBytes + byteCount <= getShareBytes();
         }
 
         private void addHold(int requestId, Hold hold) {

@@ -15,6 +15,7 @@ import io.ltq.engine.spi.Representation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class Requester {
     private final ContextLoader contexts;
     private final IntSet anyRepresentationIds = new IntOpenHashSet();
     private final IntSet reservedIds = new IntOpenHashSet();
+    private final AtomicLong queuedBlockBytes = new AtomicLong();
     private int[] urlTermsByDocumentIndex = IntArrays.EMPTY_ARRAY;
     private int requestCount;
     private int responseCount;
@@ -107,6 +109,12 @@ final class Requester {
 
     /** Must see each dequeued result for a document first. Returns false if the request was sent again instead. */
     boolean acceptResult(int requestId, FetchResult result) {
+        if (result instanceof FetchResult.Fetched fetched && fetched.projection() != null) {
+            queuedBlockBytes.addAndGet(-fetched.body().length);
+            if (bodies.hasHolds()) {
+                releaseBody(requestId);
+            }
+        }
         if (!reservedIds.isEmpty() && reservedIds.remove(requestId) && !hasUnparsedBody(result)) {
             releaseBody(requestId);
         }
@@ -135,6 +143,18 @@ final class Requester {
                     reservedIds.add(requestId);
                     repeatRequest(requestId);
                 }));
+        return false;
+    }
+
+    /**
+     * As {@link #holdOrRefetch}, until {@link #acceptResult}. {@link #isBacklogged} normally keeps the queued blocks below
+     * the query's share, so only those beyond it take the node's lock and space.
+     */
+    private boolean holdOrRefetchBlock(int requestId, byte[] block) {
+        if (queuedBlockBytes.addAndGet(block.length) <= bodies.getShareBytes() || holdOrRefetch(requestId, block)) {
+            return true;
+        }
+        queuedBlockBytes.addAndGet(-block.length);
         return false;
     }
 
@@ -185,8 +205,9 @@ final class Requester {
             // Bodies that wait for a context may fill the budget, so the context must not wait for them.
             foregroundResults.onResult(requestId, ContextLoader.limitSize(result));
         } else if (!(result instanceof FetchResult.Fetched fetched)
-                || fetched.projection() != null
-                || holdOrRefetch(requestId, fetched.body())) {
+                || (fetched.projection() != null
+                        ? holdOrRefetchBlock(requestId, fetched.body())
+                        : holdOrRefetch(requestId, fetched.body()))) {
             (isBackground ? backgroundResults : foregroundResults).onResult(requestId, result);
         }
     }
