@@ -52,7 +52,9 @@ final class QueryState implements QueryHandle {
     private volatile QueryEvent.@Nullable Preview preview;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
-    private volatile int @Nullable [] finalOrder;
+
+    private final Object finalOrderLock = new Object();
+    private int @Nullable [] finalOrder;
 
     QueryState(LoggedQuery logged) {
         header = logged.header();
@@ -175,12 +177,12 @@ final class QueryState implements QueryHandle {
     @Override
     public int[] getOffsetsInFinalOrder() {
         requireEnd();
-        int[] offsets = finalOrder;
-        if (offsets == null) {
-            offsets = rows.sortOffsets();
-            finalOrder = offsets;
+        synchronized (finalOrderLock) {
+            if (finalOrder == null) {
+                finalOrder = rows.sortOffsets();
+            }
+            return finalOrder;
         }
-        return offsets;
     }
 
     @Override

@@ -98,9 +98,10 @@ final class ResultRows {
     /**
      * Returns the offsets in the order that inserting each row at its rank produces, in O(n log n). In reverse offset
      * order, a row takes the rank-th position that no later row has taken; a Fenwick tree counts the free positions.
+     * Requires that no row is added any more, and takes no lock, because other readers must not wait for it.
      */
-    synchronized int[] sortOffsets() {
-        int rowCount = ranks.size();
+    int[] sortOffsets() {
+        int rowCount = getSize();
         int[] offsets = new int[rowCount];
         int[] freeCounts = new int[rowCount + 1];
         Arrays.setAll(freeCounts, Integer::lowestOneBit);

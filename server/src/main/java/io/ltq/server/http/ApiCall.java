@@ -186,6 +186,20 @@ public final class ApiCall {
         return release;
     }
 
+    /**
+     * Keeps the {@link ResponseLimiter} from taking the time until the body's first byte for a slow reader's. Returns the
+     * action that reports that byte, on any thread.
+     */
+    public Runnable pauseSpeedSampling() {
+        if (isClosed()) {
+            return () -> {};
+        }
+        ResponseBudget.Connection connection = ResponseLimiter.getConnection(routing);
+        connection.setSamplingPaused(true);
+        addCloseListener(() -> connection.setSamplingPaused(false));
+        return () -> context.runOnContext(unused -> connection.setSamplingPaused(false));
+    }
+
     /** Returns an appender whose large values count toward the {@link ResponseLimiter} while they are being sent. */
     public JsonAppender createJsonAppender() {
         JsonAppender json = new JsonAppender((bytesByObject, discardAction) -> isClosed()

@@ -105,6 +105,7 @@ final class ResponseBudget {
         private long sampledAtNanos;
         private long sampledSentBytes;
         private boolean wasSlow;
+        private boolean isSamplingPaused;
 
         private Connection(LongSupplier sentBytes, Runnable closeAction) {
             this.sentBytes = sentBytes;
@@ -192,9 +193,15 @@ final class ResponseBudget {
             }
         }
 
+        /** While paused, the client waits for this node, and so is not slow. */
+        void setSamplingPaused(boolean isPaused) {
+            isSamplingPaused = isPaused;
+            startSample(false);
+        }
+
         private boolean isSlow() {
             long elapsedNanos = nanoClock.getAsLong() - sampledAtNanos;
-            if (elapsedNanos >= MIN_SAMPLE_NANOS) {
+            if (elapsedNanos >= MIN_SAMPLE_NANOS && !isSamplingPaused) {
                 startSample(1e9 * (double) (sentBytes.getAsLong() - sampledSentBytes) / (double) elapsedNanos
                         < MIN_FAST_BYTES_PER_SECOND);
             }

@@ -9,9 +9,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -23,10 +25,13 @@ import java.util.function.Supplier;
  */
 public final class ResponseLimiter {
     private static final String STREAM_KEY = "ltq.stream";
+    private static final long FLUSH_RETRY_MILLIS = 250;
 
     private final class ChannelTracker extends ChannelOutboundHandlerAdapter {
         private final Supplier<Connection> connection;
         private long sentBytes;
+        private long unsentBytes;
+        private boolean isFlushScheduled;
 
         ChannelTracker(Channel channel) {
             // The channel is created on the accepting thread, and first used on its event loop.
@@ -39,10 +44,35 @@ public final class ResponseLimiter {
             int byteCount = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
             ChannelFuture write = context.write(message, promise.unvoid());
             Runnable release = connection.get().chargeBytes(byteCount);
+            unsentBytes += byteCount;
             write.addListener(written -> {
+                unsentBytes -= byteCount;
                 sentBytes += byteCount;
                 release.run();
             });
+            scheduleFlush(context.channel());
+        }
+
+        /**
+         * Linux reports a socket as writable only once a third of its buffer, often over 1 MB, is free. It accepts bytes
+         * earlier, so these attempts keep a slow reader from looking stalled.
+         */
+        private void scheduleFlush(Channel channel) {
+            if (unsentBytes > 0
+                    && !isFlushScheduled
+                    && channel.isActive()
+                    && channel instanceof AbstractNioChannel nio) {
+                isFlushScheduled = true;
+                channel.eventLoop()
+                        .schedule(
+                                () -> {
+                                    isFlushScheduled = false;
+                                    nio.unsafe().forceFlush();
+                                    scheduleFlush(channel);
+                                },
+                                FLUSH_RETRY_MILLIS,
+                                TimeUnit.MILLISECONDS);
+            }
         }
     }
 

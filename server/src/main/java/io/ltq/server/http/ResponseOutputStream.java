@@ -19,6 +19,7 @@ public final class ResponseOutputStream extends OutputStream {
     private final HttpServerResponse response;
     private final OptionalLong contentLength;
     private final BooleanSupplier isThreadNeeded;
+    private final Runnable firstWriteListener;
     private Buffer chunk = Buffer.buffer();
 
     /**
@@ -27,7 +28,11 @@ public final class ResponseOutputStream extends OutputStream {
      * @param contentLength the size of the body, or empty for chunked encoding
      */
     public ResponseOutputStream(
-            HttpServerResponse response, OptionalLong contentLength, BooleanSupplier isThreadNeeded) {
+            HttpServerResponse response,
+            OptionalLong contentLength,
+            BooleanSupplier isThreadNeeded,
+            Runnable firstWriteListener) {
+        this.firstWriteListener = firstWriteListener;
         this.contentLength = contentLength;
         this.response = response;
         this.isThreadNeeded = isThreadNeeded;
@@ -55,6 +60,7 @@ public final class ResponseOutputStream extends OutputStream {
             return;
         }
         if (!response.headWritten()) {
+            firstWriteListener.run();
             contentLength.ifPresentOrElse(
                     length -> response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(length)),
                     () -> response.setChunked(true));

@@ -132,20 +132,30 @@ public final class QueryEndpoints {
 
     private Future<?> sendManifest(ApiCall call) {
         Predicate<ManifestEntry> filter = QueryViews.parseManifestFilter(call.parseQueryParameters());
-        return serveJson(call, query -> QueryViews.createManifestSource(call.createJsonAppender(), query, filter));
+        return serveJson(
+                call,
+                query -> Future.succeededFuture(
+                        QueryViews.createManifestSource(call.createJsonAppender(), query, filter)));
     }
 
     private Future<?> sendRowPage(ApiCall call) {
         Parameters parameters = call.parseQueryParameters();
         int start = parameters.getNonNegativeInt("start", 0);
         int limit = parameters.getNonNegativeInt("limit", DEFAULT_PAGE_SIZE);
-        return serveJson(call, query -> QueryViews.createRowPageSource(call.createJsonAppender(), query, start, limit));
+        return serveJson(
+                call,
+                query -> QueryViews.sortRows(call.getContext(), query)
+                        .map(unused -> QueryViews.createRowPageSource(call.createJsonAppender(), query, start, limit)));
     }
 
-    private Future<?> serveJson(ApiCall call, Function<QueryHandle, ResponsePump.Source> view) {
+    private Future<?> serveJson(ApiCall call, Function<QueryHandle, Future<ResponsePump.Source>> view) {
         return serveQuery(call, new QueryIntent.Read(), local -> {
             call.chargeMemory(local.query(), local.query().getRetainedBytes());
-            return new ResponsePump(call, view.apply(local.query())).sendBody("application/json");
+            Runnable firstWriteListener = call.pauseSpeedSampling();
+            return view.apply(local.query()).compose(source -> {
+                firstWriteListener.run();
+                return new ResponsePump(call, source).sendBody("application/json");
+            });
         });
     }
 

@@ -18,6 +18,8 @@ import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.JsonArraySource;
 import io.ltq.server.http.Parameters;
 import io.ltq.server.http.ResponsePump;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
 
 /** Derives a query's status, manifest and row pages from its handle. */
 public final class QueryViews {
+    /** Sorting this many rows takes about a millisecond, but millions take seconds. */
+    private static final int MAX_INLINE_SORT_ROW_COUNT = 10_000;
+
     private QueryViews() {}
 
     /** Returns the {@code end} event, or throws {@code not_finished} or the error with which the query failed. */
@@ -99,6 +104,13 @@ public final class QueryViews {
             JsonAppender json, QueryHandle query, Predicate<ManifestEntry> filter) {
         Manifest envelope = query.createManifest(requireEnd(query), List.of());
         return new JsonArraySource<>(json, envelope, query.iterateManifest(), filter);
+    }
+
+    /** Computes the final order of an ended query without blocking the event loop of {@code context}. */
+    static Future<?> sortRows(Context context, QueryHandle query) {
+        return requireEnd(query).rowCount() <= MAX_INLINE_SORT_ROW_COUNT
+                ? Future.succeededFuture()
+                : context.executeBlocking(query::getOffsetsInFinalOrder, false);
     }
 
     static ResponsePump.Source createRowPageSource(JsonAppender json, QueryHandle query, int start, int limit) {

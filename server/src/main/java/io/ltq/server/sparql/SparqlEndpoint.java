@@ -141,13 +141,15 @@ public final class SparqlEndpoint {
                 output);
         // HTTP/1.0 has no chunks, so only the length reveals a cut. A forwarded call's client may use HTTP/1.0 too.
         boolean needsLength = call.isForwarded() || call.getRequest().version() == HttpVersion.HTTP_1_0;
+        Runnable firstWriteListener = call.pauseSpeedSampling();
         writerCount.incrementAndGet();
         return writers.executeBlocking(
                         () -> {
                             ResponseOutputStream output = new ResponseOutputStream(
                                     response,
                                     needsLength ? OptionalLong.of(countBytes(body)) : OptionalLong.empty(),
-                                    () -> writerCount.get() > MAX_WRITER_THREADS);
+                                    () -> writerCount.get() > MAX_WRITER_THREADS,
+                                    firstWriteListener);
                             body.accept(output);
                             return output.getLastChunk();
                         },

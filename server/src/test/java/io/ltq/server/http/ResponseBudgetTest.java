@@ -79,6 +79,26 @@ class ResponseBudgetTest {
     }
 
     @Test
+    void measuresReaderOnlyFromFirstByte() {
+        ResponseBudget.Connection connection = openConnection("waiting", 0);
+        connection.tryChargeObject(new Object(), 90 * MIB);
+        connection.setSamplingPaused(true);
+        nowSeconds += 5;
+
+        assertThat(openConnection("new", 0).tryChargeObject(new Object(), 20 * MIB))
+                .isNull();
+        connection.setSamplingPaused(false);
+        assertThat(openConnection("new", 0).tryChargeObject(new Object(), 20 * MIB))
+                .isNull();
+        assertThat(closedNames).isEmpty();
+
+        nowSeconds += 2;
+        assertThat(openConnection("new", 0).tryChargeObject(new Object(), 20 * MIB))
+                .isNotNull();
+        assertThat(closedNames).containsExactly("waiting");
+    }
+
+    @Test
     void countsSharedDecodedTermOnce() {
         Object term = new Object();
         for (int index = 0; index < 1_000; index++) {
