@@ -33,12 +33,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Nodes with the real API, directory and engine on loopback ports, over fake membership, logs and pods. */
@@ -63,6 +65,11 @@ final class TestCluster implements AutoCloseable {
     final Map<Member, PeerLoad> peerLoads = new ConcurrentHashMap<>();
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
     ConnectionLimiter.Limits connectionLimits = ConnectionLimiter.Limits.ofProcess();
+    long maxEndedBytes;
+    /** Each recovery of a log first awaits a future of this supplier. */
+    volatile Supplier<CompletableFuture<Void>> recoveryDelay = () -> CompletableFuture.completedFuture(null);
+
+    final Set<String> renewedQueryIds = ConcurrentHashMap.newKeySet();
     private final Map<Member, Path> keyDirectories = new ConcurrentHashMap<>();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
@@ -106,9 +113,8 @@ final class TestCluster implements AutoCloseable {
                         () -> membersWithoutMemory.contains(self) ? 1 : 0),
                 1));
         MeterRegistry registry = new SimpleMeterRegistry();
-        ClusterAccess cluster =
-                new ClusterAccess(membership, new InMemoryLogStore(logs, self, clock::getNanos), readiness);
-        LocalQueries localQueries = new LocalQueries(RETENTION, 0, clock);
+        ClusterAccess cluster = new ClusterAccess(membership, createLogStore(self), readiness);
+        LocalQueries localQueries = new LocalQueries(RETENTION, maxEndedBytes, clock);
         QueryService service = resources.addResource(new QueryService(
                 cluster,
                 engine,
@@ -147,6 +153,21 @@ final class TestCluster implements AutoCloseable {
         nodeMembers.add(self);
         return new TestNode(
                 self, engine, new ApiClient(self.url(), issuer.mintToken("alice")), service, readiness, localQueries);
+    }
+
+    private InMemoryLogStore createLogStore(Member self) {
+        return new InMemoryLogStore(logs, self, clock::getNanos) {
+            @Override
+            public CompletableFuture<RecoveredLog> recoverRecords(String queryId, LogWriter writer) {
+                return recoveryDelay.get().thenCompose(unused -> super.recoverRecords(queryId, writer));
+            }
+
+            @Override
+            public CompletableFuture<Void> renewRetention(String queryId) {
+                renewedQueryIds.add(queryId);
+                return CompletableFuture.completedFuture(null);
+            }
+        };
     }
 
     /** Adds a member on whose reserved ports nothing listens. */

@@ -245,13 +245,22 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
 
     @Override
     public CompletableFuture<LogWriter> findWriter(String queryId) {
-        return executors.submitRead(
+        return executors.submitLookup(
                 () -> claims.findClaim(QueryId.parseId(queryId)).writer());
     }
 
     @Override
+    public CompletableFuture<Void> renewRetention(String queryId) {
+        return executors.submitLookup(() -> {
+            retention.renewLedger(
+                    claims.findClaim(QueryId.parseId(queryId)).location().ledgerId());
+            return null;
+        });
+    }
+
+    @Override
     public CompletableFuture<Set<String>> selectStoredIds(Set<String> queryIds) {
-        return executors.submitRead(() -> claims.selectStoredIds(queryIds));
+        return executors.submitLookup(() -> claims.selectStoredIds(queryIds));
     }
 
     /** Reads the records known to be durable, without disturbing the writer. The newest ones may be missing. */

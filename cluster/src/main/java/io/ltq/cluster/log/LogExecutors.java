@@ -30,25 +30,37 @@ final class LogExecutors implements Closeable {
     private static final int MAX_QUEUED_READS = 4096;
 
     private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
-    private final ThreadPoolExecutor readPool = new ThreadPoolExecutor(
-            MAX_READ_THREADS,
-            MAX_READ_THREADS,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_READS),
-            createThreadFactory("read"));
-
-    LogExecutors() {
-        executors.add(readPool);
-    }
+    private final Executor readPool = createBoundedPool("read");
+    private final Executor lookupPool = createBoundedPool("lookup");
 
     /** Runs a blocking read or takeover; the future fails with {@code unavailable} if the queue is full. */
     <T> CompletableFuture<T> submitRead(Supplier<T> read) {
+        return submitTask(read, readPool);
+    }
+
+    /** As {@link #submitRead}, for a task that needs only the coordinators and so must not wait behind slow bookies. */
+    <T> CompletableFuture<T> submitLookup(Supplier<T> lookup) {
+        return submitTask(lookup, lookupPool);
+    }
+
+    private static <T> CompletableFuture<T> submitTask(Supplier<T> task, Executor pool) {
         try {
-            return CompletableFuture.supplyAsync(read, readPool);
+            return CompletableFuture.supplyAsync(task, pool);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(LogFailures.createUnavailable("queue a read", e));
         }
+    }
+
+    private Executor createBoundedPool(String name) {
+        ExecutorService pool = new ThreadPoolExecutor(
+                MAX_READ_THREADS,
+                MAX_READ_THREADS,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_QUEUED_READS),
+                createThreadFactory(name));
+        executors.add(pool);
+        return pool;
     }
 
     /** Returns a pool whose size is bounded by its callers, each of which awaits one task at a time. */

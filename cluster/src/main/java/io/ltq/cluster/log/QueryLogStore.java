@@ -62,6 +62,11 @@ public interface QueryLogStore {
         });
     }
 
+    /** Restarts the period for which an interrupted query's log is kept. It does not change {@link RecoveredLog#age}. */
+    default CompletableFuture<Void> renewRetention(String queryId) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Recovers the records and makes this process the writer; {@code unavailable} if {@code writer} was replaced. */
     CompletableFuture<WritableLog> claimLog(String queryId, LogWriter writer);
 }

@@ -160,7 +160,7 @@ final class LogCluster implements AutoCloseable {
         }
     }
 
-    private long readClusterMillis() {
+    long readClusterMillis() {
         return Json.decodeValue(readClusterClock().data(), Long.class);
     }
 

@@ -74,6 +74,36 @@ class OutageTest extends LogClusterTestBase {
     }
 
     @Test
+    void keepsRenewedLedgerWithoutLoweringAgeOfItsLogs() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.startNodes("a");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.crashWriter("a", queryId);
+        cluster.startNodes("a");
+        BookKeeperLogStore store = cluster.getNode("a");
+        waitUntil(() -> cluster.getCurrentLedger(queryId).isClosed());
+        cluster.awaitMaintenance();
+
+        for (int step = 0; step < 3; step++) {
+            cluster.advanceClusterClock(LogCluster.RETENTION.multipliedBy(2).dividedBy(5));
+            cluster.awaitMaintenance();
+            waitUntil(() -> {
+                store.renewRetention(queryId).join();
+                return LedgerAttributes.findStateTimestamp(cluster.getCurrentLedger(queryId))
+                                .orElseThrow()
+                        > cluster.readClusterMillis() - LogCluster.RETENTION.toMillis() / 5;
+            });
+        }
+
+        QueryLogStore.RecoveredLog log =
+                store.recoverRecords(queryId, store.findWriter(queryId).join()).join();
+        assertThat(log.records()).containsExactlyElementsOf(RECORDS);
+        assertThat(log.age()).isGreaterThan(LogCluster.RETENTION);
+        cluster.advanceClockUntil(
+                Duration.ofSeconds(10), () -> cluster.findFirstLedger(queryId).isEmpty());
+    }
+
+    @Test
     void clockSkipsTimeWithoutCoordinators() {
         AtomicLong nowNanos = new AtomicLong();
         ClusterClock clock = createClock(nowNanos);

@@ -1,7 +1,5 @@
 package io.ltq.engine.execution;
 
-import io.ltq.api.ErrorCode;
-import io.ltq.api.LtqException;
 import io.ltq.engine.record.RecordReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +63,8 @@ public final class LogReadBudget {
         reservation.reservedBytes = 0;
     }
 
-    private static LtqException createUnavailable(String holder) {
-        return new LtqException(
-                ErrorCode.UNAVAILABLE,
-                "the query needs memory that this node uses for " + holder + "; retry on any node");
+    private static CapacityException createUnavailable(String holder) {
+        return new CapacityException("the query needs memory that this node uses for " + holder);
     }
 
     /** The memory for one log, from its first read until a takeover's executor has it. One thread at a time uses it. */

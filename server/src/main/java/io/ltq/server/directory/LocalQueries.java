@@ -3,6 +3,7 @@ package io.ltq.server.directory;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
+import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
@@ -17,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queries in this node's memory: all that run here, and a cache of ended ones. An abandoned query is in neither,
- * since only its log says what became of it. Thread-safe.
+ * The queries in this node's memory: all that run here, and a cache of ended ones. Only its log says what became of an
+ * abandoned query, so the cache has one only as it was read from its log, and under that log's writer. Thread-safe.
  */
 public final class LocalQueries {
     /** Readers of a log see its last record slightly after its writer, so the newest entries are never evicted. */
@@ -29,6 +30,9 @@ public final class LocalQueries {
 
     private static final int MAX_END_TIME_COUNT = 100_000;
     private static final long ENTRY_OVERHEAD_BYTES = 4096;
+
+    /** {@code writer} is null unless the query is interrupted. */
+    private record CacheKey(String queryId, @Nullable LogWriter writer) {}
 
     private record EndedQuery(QueryLocation.Local location, long sizeBytes, long addedAtNanos, long lifetimeNanos) {
         boolean isExpired(long nowNanos) {
@@ -42,7 +46,7 @@ public final class LocalQueries {
 
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> registrationsById = new ConcurrentHashMap<>();
-    private final Map<String, EndedQuery> endedQueries = new LinkedHashMap<>();
+    private final Map<CacheKey, EndedQuery> endedQueries = new LinkedHashMap<>();
     /** When this node's own queries ended, which their logs tell only within seconds. It outlasts their retention. */
     private final Cache<String, Long> endNanosById;
 
@@ -85,8 +89,22 @@ public final class LocalQueries {
     }
 
     synchronized QueryLocation.@Nullable Local findQuery(String queryId) {
-        EndedQuery ended = endedQueries.get(queryId);
-        return ended == null || ended.isExpired(time.getNanos()) ? runningQueries.get(queryId) : ended.location();
+        QueryLocation.Local ended = findCachedQuery(new CacheKey(queryId, null));
+        return ended == null ? runningQueries.get(queryId) : ended;
+    }
+
+    /** Returns the query as {@code writer} left it. That is its state for as long as its log has that writer. */
+    synchronized QueryLocation.@Nullable Local findInterruptedQuery(String queryId, LogWriter writer) {
+        return findCachedQuery(new CacheKey(queryId, writer));
+    }
+
+    synchronized void retainInterruptedQuery(QueryLocation.Local location, LogWriter writer) {
+        cacheQuery(location, writer, retention.toNanos());
+    }
+
+    private QueryLocation.@Nullable Local findCachedQuery(CacheKey key) {
+        EndedQuery cached = endedQueries.get(key);
+        return cached == null || cached.isExpired(time.getNanos()) ? null : cached.location();
     }
 
     /** Declares a new query, which is running or has failed to start once {@code registration} completes. */
@@ -123,7 +141,7 @@ public final class LocalQueries {
         Duration age = endNanos == null ? logAge : Duration.ofNanos(time.getNanos() - endNanos);
         long lifetimeNanos = Comparators.max(retention, logRetention).minus(age).toNanos();
         if (lifetimeNanos > 0) {
-            addEndedQuery(location, lifetimeNanos);
+            cacheQuery(location, null, lifetimeNanos);
         }
         return lifetimeNanos > 0;
     }
@@ -137,14 +155,14 @@ public final class LocalQueries {
         runningQueries.remove(location.query().getAccepted().id(), location);
         if (!location.query().isAbandoned()) {
             endNanosById.put(location.query().getAccepted().id(), time.getNanos());
-            addEndedQuery(location, retention.toNanos());
+            cacheQuery(location, null, retention.toNanos());
         }
     }
 
-    private void addEndedQuery(QueryLocation.Local location, long lifetimeNanos) {
+    private void cacheQuery(QueryLocation.Local location, @Nullable LogWriter writer, long lifetimeNanos) {
         long sizeBytes = ENTRY_OVERHEAD_BYTES + location.query().getRetainedBytes();
         EndedQuery replaced = endedQueries.put(
-                location.query().getAccepted().id(),
+                new CacheKey(location.query().getAccepted().id(), writer),
                 new EndedQuery(location, sizeBytes, time.getNanos(), lifetimeNanos));
         endedBytes += sizeBytes - (replaced == null ? 0 : replaced.sizeBytes());
         evictQueries();

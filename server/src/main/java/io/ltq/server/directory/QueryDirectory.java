@@ -6,12 +6,15 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.engine.execution.CapacityException;
 import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.spi.KeyedSequencer;
 import io.ltq.server.auth.Identity;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +25,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the lookups of one id that miss in memory run one at a time. Concurrent resumes therefore cause one
  * takeover, and no lookup can mistake a log that this node has just claimed for one that it has abandoned. For
  * the same reason a lookup waits for a query that is starting here, whose id an idempotency key may have revealed.
+ *
+ * <p>A caller that stops waiting cancels the future. Its lookup then ends unless it has begun to search the log, so that
+ * the retries for a slow log do not queue up.
  */
 public final class QueryDirectory {
     private record Lookup(
             String queryId,
             Identity identity,
             QueryIntent intent,
-            @Nullable LogWriter releasingWriter) {}
+            @Nullable LogWriter releasingWriter,
+            AtomicBoolean isCancelled) {
+        Lookup(String queryId, Identity identity, QueryIntent intent, @Nullable LogWriter releasingWriter) {
+            this(queryId, identity, intent, releasingWriter, new AtomicBoolean());
+        }
+    }
 
     private final ClusterAccess cluster;
     private final LocalQueries localQueries;
@@ -74,11 +85,13 @@ public final class QueryDirectory {
 
     private CompletableFuture<QueryLocation> runLookup(
             Lookup lookup, Function<Lookup, CompletableFuture<QueryLocation>> fallback) {
-        return localQueries
+        CompletableFuture<QueryLocation> result = localQueries
                 .awaitStart(lookup.queryId())
                 .thenCompose(unused -> searchMemory(lookup, fallback))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.hasCode(failure, ErrorCode.QUERY_NOT_FOUND) ? createNotFound() : failure));
+        result.whenComplete((location, failure) -> lookup.isCancelled().set(result.isCancelled()));
+        return result;
     }
 
     private CompletableFuture<QueryLocation> searchMemory(
@@ -106,7 +119,11 @@ public final class QueryDirectory {
     }
 
     private CompletableFuture<QueryLocation> enqueueLogSearch(Lookup lookup) {
-        return logSearches.submitTask(lookup.queryId(), () -> searchMemory(lookup, this::searchLog));
+        return logSearches.submitTask(
+                lookup.queryId(),
+                () -> lookup.isCancelled().get()
+                        ? CompletableFuture.failedFuture(new CancellationException())
+                        : searchMemory(lookup, this::searchLog));
     }
 
     private CompletableFuture<QueryLocation> searchLog(Lookup lookup) {
@@ -121,12 +138,28 @@ public final class QueryDirectory {
                 // Recovery fences the writer, which a node with an outdated member list must not do.
                 cluster.readiness().requireReady();
             }
-            LogReadBudget.Reservation memory = launcher.openLogReservation();
-            return cluster.logStore()
-                    .recoverRecords(lookup.queryId(), writer, memory::addRecordBytes)
-                    .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log, memory), workers)
-                    .whenComplete((location, failure) -> memory.close());
+            QueryLocation.Local interrupted = localQueries.findInterruptedQuery(lookup.queryId(), writer);
+            if (interrupted != null && !isOwnedBy(interrupted.query(), lookup.identity())) {
+                throw createNotFound();
+            }
+            return interrupted != null && lookup.intent() instanceof QueryIntent.Read
+                    ? CompletableFuture.completedFuture(interrupted)
+                    : readLog(lookup, writer);
         });
+    }
+
+    private CompletableFuture<QueryLocation> readLog(Lookup lookup, LogWriter writer) {
+        LogReadBudget.Reservation memory = launcher.openLogReservation();
+        return cluster.logStore()
+                .recoverRecords(lookup.queryId(), writer, memory::addRecordBytes)
+                .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log, memory), workers)
+                .whenComplete((location, failure) -> {
+                    memory.close();
+                    // The log must outlast the queries that it waits for. If this fails, the client's retry repeats it.
+                    if (failure != null && Failures.unwrapFailure(failure) instanceof CapacityException) {
+                        cluster.logStore().renewRetention(lookup.queryId());
+                    }
+                });
     }
 
     private CompletableFuture<QueryLocation> resolveStoppedQuery(
@@ -141,7 +174,12 @@ public final class QueryDirectory {
                 || !isOwnedBy(query, lookup.identity())) {
             throw createNotFound();
         }
-        if (!query.isAbandoned() || lookup.intent() instanceof QueryIntent.Read) {
+        if (!query.isAbandoned()) {
+            return CompletableFuture.completedFuture(logged);
+        }
+        if (lookup.intent() instanceof QueryIntent.Read) {
+            // If the read has outlasted its call, the retry finds the query.
+            localQueries.retainInterruptedQuery(logged, writer);
             return CompletableFuture.completedFuture(logged);
         }
         cluster.readiness().requireReady();

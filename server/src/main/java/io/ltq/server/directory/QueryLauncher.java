@@ -6,6 +6,7 @@ import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.engine.execution.Caller;
+import io.ltq.engine.execution.CapacityException;
 import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
@@ -104,9 +105,7 @@ public final class QueryLauncher {
             }
             validateCredential(resume.podCredential());
             if (!admission.hasRoomForTakeover()) {
-                throw new LtqException(
-                        ErrorCode.UNAVAILABLE,
-                        "the takeover must wait for this node's earlier queries; retry on any node");
+                throw new CapacityException("the takeover must wait for this node's earlier queries");
             }
             Caller caller = createCaller(identity, resume.podCredential());
             credential = caller.credential();

@@ -65,10 +65,11 @@ public final class QueryRouter {
         });
     }
 
-    /** A takeover goes on after the timeout, and the client's retry finds its result. */
+    /** A read or takeover that has begun goes on after the timeout, and the client's retry finds its result. */
     private static Future<QueryLocation> awaitLookup(ApiCall call, CompletableFuture<QueryLocation> lookup) {
         return call.adaptFuture(lookup)
                 .timeout(getAttemptTimeout(call).toNanos(), TimeUnit.NANOSECONDS)
+                .onFailure(failure -> lookup.cancel(false))
                 .recover(failure -> Future.failedFuture(
                         failure instanceof TimeoutException
                                 ? new LtqException(

@@ -31,6 +31,8 @@ public final class LedgerRetention {
     /** A crashed node stays registered for 6 s and a hung disk counts for 10 s. Each is then noticed within two polls. */
     private static final Duration MAX_DETECTION_DELAY = Duration.ofSeconds(12);
 
+    private static final int MAX_RENEWALS_PER_PERIOD = 10;
+
     private final LedgerClient client;
     private final LedgerCatalog catalog;
     private final BookieRegistry registry;
@@ -65,6 +67,21 @@ public final class LedgerRetention {
                 ledgers.stream().map(Versioned::getValue).filter(this::isOrphan).toList());
         OutageDetector outages = new OutageDetector(registry.listMembers(), config.copyCount(), currentDisks);
         ledgers.forEach(ledger -> expireLedger(ledger, outages));
+    }
+
+    /** Restarts the retention period of a ledger, unless it has just begun. Thread-safe; blocks. */
+    public void renewLedger(long ledgerId) {
+        // After a conflict, the next call renews it.
+        catalog.findLedger(ledgerId)
+                .filter(ledger -> isRenewalDue(ledger.getValue()))
+                .ifPresent(ledger -> catalog.updateLedger(restartPeriod(ledger.getValue()), ledger.getVersion()));
+    }
+
+    /** Each change of the metadata makes a concurrent repair start again, so renewals must be rare. */
+    private boolean isRenewalDue(LedgerMetadata ledger) {
+        Duration interval = getLifetime(ledger, false).dividedBy(MAX_RENEWALS_PER_PERIOD);
+        return LedgerAttributes.findStateTimestamp(ledger).stream()
+                .anyMatch(timestamp -> clusterClock.measureAge(timestamp).compareTo(interval) >= 0);
     }
 
     /** A recovery that fails is repeated by a later call. */
