@@ -32,6 +32,6 @@ Tested at 6a36ad67.
 - A browser has six HTTP/1.1 connections to a node, so six streams may block `cancelQuery` and resumes.
 - A `getPodCredential` that returns a new token at every call, with responses slower than 500 ms, may make the TypeScript stream resume after every `accepted` and never deliver a row.
 - Without an issuer, a submission that is repeated after a bearer credential's renewal has another owner, so its key may start a second query.
-- `ResponseOutputStream` may cut a steady but slow `/sparql` reader, because one write waits until much of the socket's buffer has drained.
+- `ResponseOutputStream` may cut a steady but slow `/sparql` reader, because one write waits until much of the socket's buffer has drained. [Shown and fixed](../bugs/steady-slow-reader-cut.md).
 - A takeover between nodes with different locales (clients-locale-changes-rows).
 - Community Solid Server with subdomains, ACP or TLS; browsers other than Chromium.

@@ -27,11 +27,15 @@ wall clock steps. Runs 2-4 also sent probes: a chain of eight documents that tak
 ## Leads, from reading only
 
 1. `QueryPipeline`:`RESTORING` has a timer of `timeoutMs`. A plain resume can fail with `cpu_limit_exceeded` on a colder or slower node, or after two takeovers that each used most of the timeout.
+   [Shown and fixed](../bugs/slow-restoration-fails-query.md).
 2. `StorageDiscovery`: rebalancing, a join or a new policy may discard the learned roots without any fault, and accepted queries then end at their deadline.
 3. `LogExecutors`: 32 blocked recoveries use all read threads, so `findWriter`, and with it calls for healthy queries, waits behind a slow or unrecoverable ledger.
+   [Shown and fixed](../bugs/slow-log-stays-unavailable.md).
 4. `QueryDirectory.enqueueLogSearch` keeps the lookups of disconnected clients, so retries of a slow recovery queue up without a bound.
+   [Shown and fixed](../bugs/slow-log-stays-unavailable.md).
 5. `RetainedSession.addResult` drops `pod_rate_limit` results because a takeover restarts the deadline, but keeps anonymous copies and `pod_unavailable`, which the old deadline also causes.
    A resumed query may be partial, or fail `required`, for that reason alone.
 6. A running query on a two-copy ledger probably sends no row for 10 s when the other holder hangs (`setAddEntryTimeout`).
 7. `AdmissionPolicy.hasRoomForTakeover` counts the pending documents of long queries that only wait for the pod limit. Enough of them would refuse takeovers on idle nodes.
+   Not run. By reading it takes 70,000 pending documents per core at the initial window, and the refused query [no longer expires](../bugs/refused-takeover-expires.md).
 8. `BookKeeperLogStore.start` throws if the coordinators lose their majority just after the node has connected, so a starting node exits instead of waiting.
