@@ -10,7 +10,7 @@ query. A code review added that a long character class was charged like one char
 `java.util.regex` backtracks and recurses. The limit was fixed, whatever the length of the text, and the manual did not state it.
 
 ## Fix
-A search that exceeds eight accesses per character, or the stack, continues in `RegexSimulation`, which takes linear time. Its character
+A search that takes too long ([the rule](regex-fallback-fails-query.md)), or exceeds the stack, continues in `RegexSimulation`, which takes linear time. Its character
 tests and anchors are still Java's. RE2/J was not used, because its classes, `$` and `\b` differ from Java's, so a result would depend on
 the length of the text. The limit grows with the longest term, and a class is charged by its length.
 

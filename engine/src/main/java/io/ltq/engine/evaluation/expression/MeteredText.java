@@ -9,7 +9,10 @@ final class MeteredText implements CharSequence {
     /** A step of the matcher takes several times as long as copying a character. */
     private static final int CHARACTERS_PER_ACCESS = 4;
 
-    /** Unwinds a matcher that has exceeded {@link #limitAccesses}. */
+    /** The length of a character class that {@link #CHARACTERS_PER_ACCESS} covers. */
+    private static final int SHORT_CLASS_LENGTH = 32;
+
+    /** Unwinds a matcher that has exceeded {@link #limitCost}. */
     static final class AccessLimitException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -22,17 +25,25 @@ final class MeteredText implements CharSequence {
     private final StepBudget budget;
     private final int accessCost;
     private long accessCount;
-    private long maxAccessCount = Long.MAX_VALUE;
+    private long maxCost = Long.MAX_VALUE;
 
     /** The matcher tests the members of a character class one by one, so {@code classLength} raises the charge. */
     MeteredText(String text, StepBudget budget, int classLength) {
         this.text = text;
         this.budget = budget;
-        this.accessCost = CHARACTERS_PER_ACCESS + classLength / 4;
+        this.accessCost = CHARACTERS_PER_ACCESS + Math.max(0, classLength - SHORT_CLASS_LENGTH) / 4;
     }
 
-    void limitAccesses(long count) {
-        maxAccessCount = count;
+    /** Sets the limit on the character operations since the last {@link #resetCost}. */
+    void limitCost(long characterCount) {
+        maxCost = characterCount;
+    }
+
+    /** Returns the character operations since the last call. */
+    long resetCost() {
+        long cost = accessCount * accessCost;
+        accessCount = 0;
+        return cost;
     }
 
     @Override
@@ -60,7 +71,7 @@ final class MeteredText implements CharSequence {
     private void countAccess() {
         if (++accessCount % ACCESSES_PER_CHARGE == 0) {
             budget.chargeCharacters((long) ACCESSES_PER_CHARGE * accessCost);
-            if (accessCount > maxAccessCount) {
+            if (accessCount * accessCost > maxCost) {
                 throw new AccessLimitException();
             }
         }

@@ -18,11 +18,13 @@ final class RegexFunctions {
         String text = arguments.get(0).getString();
         String source = StringFunctions.getSimpleString(arguments.get(1));
         String flags = getFlags(arguments, 2);
-        MeteredRegex regex =
-                compileRegex(flags.contains("q") ? source : stripLeadingWildcard(source), flags, context.getBudget());
-        return NodeValue.booleanReturn(regex.startSearch(text, context.getBudget(), /* capturesGroups= */ false)
-                        .findNextMatch()
-                != null);
+        MeteredRegex regex = compileRegex(
+                flags.contains("q") ? source : stripLeadingWildcard(source),
+                flags,
+                /* capturesGroups= */ false,
+                context.getBudget());
+        return NodeValue.booleanReturn(
+                regex.startSearch(text, context.getBudget()).findNextMatch() != null);
     }
 
     /** Implements REPLACE(text, pattern, replacement [, flags]). */
@@ -31,11 +33,11 @@ final class RegexFunctions {
         String source = StringFunctions.getSimpleString(arguments.get(1));
         String flags = getFlags(arguments, 3);
         StepBudget budget = context.getBudget();
-        MeteredRegex regex = compileRegex(source, flags, budget);
-        if (regex.startSearch("", budget, /* capturesGroups= */ false).findNextMatch() != null) {
+        MeteredRegex regex = compileRegex(source, flags, /* capturesGroups= */ true, budget);
+        if (regex.startSearch("", budget).findNextMatch() != null) {
             throw new ExprEvalException("the pattern of REPLACE matches the empty string");
         }
-        MeteredRegex.Search search = regex.startSearch(text, budget, /* capturesGroups= */ true);
+        MeteredRegex.Search search = regex.startSearch(text, budget);
         String replacement = StringFunctions.getSimpleString(arguments.get(2));
         ReplacementTemplate template =
                 new ReplacementTemplate(replacement, flags.contains("q"), search.getGroupCount());
@@ -58,12 +60,12 @@ final class RegexFunctions {
                 : source;
     }
 
-    private MeteredRegex compileRegex(String source, String flags, StepBudget budget) {
+    private MeteredRegex compileRegex(String source, String flags, boolean capturesGroups, StepBudget budget) {
         CompiledPattern compiled = lastPattern;
         if (compiled == null
                 || !compiled.source().equals(source)
                 || !compiled.flags().equals(flags)) {
-            compiled = new CompiledPattern(source, flags, new MeteredRegex(source, flags));
+            compiled = new CompiledPattern(source, flags, new MeteredRegex(source, flags, capturesGroups));
             budget.chargeSteps(source.length());
             lastPattern = compiled;
         }

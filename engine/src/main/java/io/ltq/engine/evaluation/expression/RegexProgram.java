@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -16,32 +17,44 @@ import org.jspecify.annotations.Nullable;
  * character test and anchor remains a {@link Pattern}, and so has the meaning that it has in Java. Immutable.
  *
  * @param instructions the first is the start, and the index after the last is the match
+ * @param hasGroupInsideRepetition whether a repeated group contains a capturing one. Java may keep what that captured in
+ *     a repetition that it has undone, so only the bounds of the whole match are certain to equal Java's
  */
-record RegexProgram(List<Instruction> instructions, int groupCount) {
+record RegexProgram(List<Instruction> instructions, int groupCount, boolean hasGroupInsideRepetition) {
     private static final int MAX_INSTRUCTION_COUNT = 10_000;
     private static final int CACHED_CHARACTER_COUNT = 128;
 
     sealed interface Instruction {}
 
-    /** Consumes one code point. {@code cachedMatches} has the result for each ASCII character, and is not modified. */
-    record CharacterTest(Pattern pattern, BitSet cachedMatches) implements Instruction {
-        static CharacterTest compileTest(Pattern pattern) {
+    /**
+     * Consumes one code point.
+     *
+     * @param pattern matches {@code copyCount} copies of the code point
+     * @param cachedMatches the result for each ASCII character; not modified
+     */
+    record CharacterTest(Pattern pattern, int copyCount, BitSet cachedMatches) implements Instruction {
+        static CharacterTest compileTest(Pattern pattern, int copyCount) {
             BitSet matches = new BitSet();
             IntStream.range(0, CACHED_CHARACTER_COUNT)
-                    .forEach(codePoint -> matches.set(codePoint, matchesPattern(pattern, codePoint)));
-            return new CharacterTest(pattern, matches);
+                    .forEach(codePoint -> matches.set(codePoint, matchesPattern(pattern, copyCount, codePoint)));
+            return new CharacterTest(pattern, copyCount, matches);
         }
 
         boolean matchesCodePoint(int codePoint, StepBudget budget) {
             if (codePoint < CACHED_CHARACTER_COUNT) {
                 return cachedMatches.get(codePoint);
             }
-            budget.chargeCharacters(16 + pattern.pattern().length() / 4);
-            return matchesPattern(pattern, codePoint);
+            budget.chargeCharacters(getUncachedCost());
+            return matchesPattern(pattern, copyCount, codePoint);
         }
 
-        private static boolean matchesPattern(Pattern pattern, int codePoint) {
-            return pattern.matcher(Character.toString(codePoint)).matches();
+        int getUncachedCost() {
+            return 16 + pattern.pattern().length() / 4;
+        }
+
+        private static boolean matchesPattern(Pattern pattern, int copyCount, int codePoint) {
+            return pattern.matcher(Character.toString(codePoint).repeat(copyCount))
+                    .matches();
         }
     }
 
@@ -53,23 +66,25 @@ record RegexProgram(List<Instruction> instructions, int groupCount) {
     /** Records the position as a bound: the start of group n has the index 2n, and its end the next. */
     record Capture(int boundIndex) implements Instruction {}
 
-    /** Requires a valid pattern. Returns null if it is too large, or has a construct such as a back reference. */
+    /** Requires a valid pattern. Returns null if it is too large, or if its matches might differ from Java's. */
     static @Nullable RegexProgram compileTokens(List<RegexToken> tokens, int flags) {
         Compiler compiler = new Compiler(tokens, flags);
         try {
-            return new RegexProgram(List.copyOf(compiler.compileGroup("", 0)), compiler.groupCount);
-        } catch (UnsupportedOperationException e) {
+            return new RegexProgram(
+                    List.copyOf(compiler.compileGroup("", 0)), compiler.groupCount, compiler.hasGroupInsideRepetition);
+        } catch (UnsupportedOperationException | PatternSyntaxException e) {
             return null;
         }
     }
 
     private static final class Compiler {
         private static final Pattern UNSUPPORTED_TOKEN =
-                Pattern.compile("\\\\(?:[1-9GQRXk].*|b\\{g})|\\(\\?(?:<?[=!]|>)", Pattern.DOTALL);
+                Pattern.compile("\\\\(?:[1-9GQRXk].*|b\\{g})|\\(\\?(?:<?[=!]|>|[a-zA-Z]*c.*)", Pattern.DOTALL);
 
         private final Deque<RegexToken> tokens;
         private final int flags;
         private int groupCount;
+        private boolean hasGroupInsideRepetition;
 
         /** The inline flags in effect, as they are written. */
         private String inlineFlags = "";
@@ -101,13 +116,48 @@ record RegexProgram(List<Instruction> instructions, int groupCount) {
 
         private List<Instruction> compileSequence() {
             List<Instruction> code = new ArrayList<>();
+            boolean followsLiteral = false;
             while (!tokens.isEmpty() && !isNextToken("|") && !isNextToken(")")) {
-                appendCode(code, applyQuantifier(compileAtom(tokens.remove())));
+                boolean isLiteral = isPlainLiteralNext();
+                RegexToken token = tokens.remove();
+                int outerGroupCount = groupCount + (token.kind() == RegexToken.Kind.OPERATOR ? 1 : 0);
+                List<Instruction> atom = compileAtom(token, isLiteral && (followsLiteral || isPlainLiteralNext()));
+                if (!tokens.isEmpty() && tokens.element().isQuantifier() && !isNextToken("?")) {
+                    // Java leaves a loop after an empty repetition, whereas the simulation drops that thread.
+                    if (canMatchEmpty(atom)) {
+                        throw new UnsupportedOperationException("a repeated " + token.text() + " can be empty");
+                    }
+                    hasGroupInsideRepetition |= groupCount > outerGroupCount;
+                }
+                appendCode(code, applyQuantifier(atom));
+                followsLiteral = isLiteral;
             }
             return code;
         }
 
-        private List<Instruction> compileAtom(RegexToken token) {
+        /** Returns whether the next token is a literal without a quantifier. */
+        private boolean isPlainLiteralNext() {
+            return !tokens.isEmpty()
+                    && tokens.element().isLiteral()
+                    && tokens.stream().skip(1).limit(1).noneMatch(RegexToken::isQuantifier);
+        }
+
+        /** Assumes that every anchor can match. A backward branch leads only to instructions that were reached before. */
+        private static boolean canMatchEmpty(List<Instruction> code) {
+            BitSet reached = new BitSet();
+            reached.set(0);
+            for (int index = 0; index >= 0 && index < code.size(); index = reached.nextSetBit(index + 1)) {
+                if (code.get(index) instanceof Branch branch) {
+                    reached.set(index + branch.firstOffset());
+                    reached.set(index + branch.secondOffset());
+                } else if (!(code.get(index) instanceof CharacterTest)) {
+                    reached.set(index + 1);
+                }
+            }
+            return reached.get(code.size());
+        }
+
+        private List<Instruction> compileAtom(RegexToken token, boolean isInLiteralSequence) {
             String text = token.text();
             // An operator that starts no group is the suffix of a possessive quantifier.
             if (UNSUPPORTED_TOKEN.matcher(text).matches()
@@ -122,7 +172,12 @@ record RegexProgram(List<Instruction> instructions, int groupCount) {
                 case FLAGS -> compileGroup(text.equals("(?:") ? "" : text.replace(':', ')'), -1);
                 case OPERATOR -> compileGroup("", ++groupCount);
                 case ZERO_WIDTH -> List.of(new Anchor(Pattern.compile(inlineFlags + text, flags)));
-                default -> List.of(CharacterTest.compileTest(Pattern.compile(inlineFlags + text, flags)));
+                default -> {
+                    // Java folds the case of a sequence of literals differently: only there does U+00DF match U+1E9E.
+                    int copyCount = isInLiteralSequence ? 2 : 1;
+                    yield List.of(CharacterTest.compileTest(
+                            Pattern.compile(inlineFlags + text.repeat(copyCount), flags), copyCount));
+                }
             };
         }
 

@@ -4,16 +4,19 @@ import io.ltq.engine.evaluation.state.StepBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs all threads of a {@link RegexProgram} over one text in lockstep, as Pike's matcher does. A search takes time
- * proportional to the text times the program, and no stack.
+ * Runs all threads of a {@link RegexProgram} over one text in lockstep, as Pike's matcher does. All searches together
+ * take time proportional to the text times the program, and no stack.
  */
 final class RegexSimulation {
     private static final int CHARACTERS_PER_INSTRUCTION = 2;
+    private static final int CHARACTERS_PER_ANCHOR = 16;
+    private static final int MAX_VISITED_STATE_COUNT = 1 << 26;
 
     /** {@code bounds} are those of the groups so far, and are not modified. */
     private record MatchThread(int instructionIndex, int[] bounds) {}
@@ -30,6 +33,14 @@ final class RegexSimulation {
 
     private long generation;
 
+    /**
+     * The pairs of position and instruction that threads have reached. Those beyond the end of a match led to no match,
+     * so the next search skips them. Only the first {@link #MAX_VISITED_STATE_COUNT} pairs are recorded.
+     */
+    private final BitSet visitedStates = new BitSet();
+
+    private int searchStartIndex;
+
     /** Without {@code capturesGroups}, a match has the bounds of group 0 only. */
     RegexSimulation(RegexProgram program, String text, StepBudget budget, boolean capturesGroups) {
         this.instructions = program.instructions();
@@ -41,8 +52,32 @@ final class RegexSimulation {
         Arrays.fill(emptyBounds, -1);
     }
 
-    /** Returns the start and end of each group of the first match from {@code startIndex} on, or null if there is none. */
+    /** Returns an upper bound on the charge for one character, over all searches if {@code capturesGroups}. */
+    static long computeMaxCostPerCharacter(RegexProgram program, boolean capturesGroups) {
+        long cost = CHARACTERS_PER_INSTRUCTION;
+        for (RegexProgram.Instruction instruction : program.instructions()) {
+            cost += CHARACTERS_PER_INSTRUCTION;
+            if (instruction instanceof RegexProgram.CharacterTest test) {
+                cost += test.getUncachedCost();
+            } else if (instruction instanceof RegexProgram.Capture) {
+                cost += 2 + (capturesGroups ? 2L * program.groupCount() : 0);
+            } else {
+                // An anchor also reads the adjacent characters, and a branch has a second successor.
+                cost += instruction instanceof RegexProgram.Anchor
+                        ? 3 * CHARACTERS_PER_ANCHOR
+                        : CHARACTERS_PER_INSTRUCTION;
+            }
+        }
+        // The position at which one match ends and the next search starts is visited twice.
+        return capturesGroups ? 2 * cost : cost;
+    }
+
+    /**
+     * Returns the start and end of each group of the first match from {@code startIndex} on, or null if there is none.
+     * {@code startIndex} must not precede the end of the previous match.
+     */
     int @Nullable [] findMatch(int startIndex) {
+        searchStartIndex = startIndex;
         int[] match = null;
         List<MatchThread> threads = new ArrayList<>();
         generation++;
@@ -77,7 +112,7 @@ final class RegexSimulation {
         for (MatchThread thread = first; thread != null; thread = stack.poll()) {
             int index = thread.instructionIndex();
             cost += CHARACTERS_PER_INSTRUCTION;
-            if (generations[index] == generation) {
+            if (generations[index] == generation || !recordVisit(position, index)) {
                 continue;
             }
             generations[index] = generation;
@@ -89,7 +124,7 @@ final class RegexSimulation {
                 cost += emptyBounds.length;
                 stack.push(new MatchThread(index + 1, setBound(thread.bounds(), capture.boundIndex(), position)));
             } else if (instruction instanceof RegexProgram.Anchor anchor) {
-                cost += 8 * CHARACTERS_PER_INSTRUCTION;
+                cost += CHARACTERS_PER_ANCHOR;
                 if (matchesAnchor(anchor, position)) {
                     stack.push(new MatchThread(index + 1, thread.bounds()));
                 }
@@ -98,6 +133,17 @@ final class RegexSimulation {
             }
         }
         budget.chargeCharacters(cost);
+    }
+
+    /** Returns false if an earlier search has shown that no match passes through this state. */
+    private boolean recordVisit(int position, int instructionIndex) {
+        long state = (long) position * generations.length + instructionIndex;
+        if (position == searchStartIndex || state >= MAX_VISITED_STATE_COUNT) {
+            return true;
+        }
+        boolean isNew = !visitedStates.get((int) state);
+        visitedStates.set((int) state);
+        return isNew;
     }
 
     private boolean matchesAnchor(RegexProgram.Anchor anchor, int position) {

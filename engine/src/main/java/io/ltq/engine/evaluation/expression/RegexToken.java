@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.sparql.expr.ExprEvalException;
 
@@ -33,6 +34,19 @@ record RegexToken(Kind kind, String text) {
             | .
             """, Pattern.COMMENTS | Pattern.DOTALL);
 
+    private static final Pattern PREDEFINED_CLASS = Pattern.compile("\\.|\\\\[dDhHsSvVwW]|\\\\[pP].*");
+
+    /** Returns whether this token, which is no quotation, stands for one given character. */
+    boolean isLiteral() {
+        return kind == Kind.OTHER
+                && !text.equals(")")
+                && !PREDEFINED_CLASS.matcher(text).matches();
+    }
+
+    boolean isQuantifier() {
+        return kind == Kind.COUNT || (kind == Kind.OPERATOR && "*+?".contains(text));
+    }
+
     static List<RegexToken> splitPattern(String source, boolean ignoresWhitespace) {
         List<RegexToken> tokens = new ArrayList<>();
         for (Matcher token = SYNTAX.matcher(source); token.find(); ) {
@@ -52,7 +66,10 @@ record RegexToken(Kind kind, String text) {
                 tokens.add(new RegexToken(kind, text));
             }
         }
-        return tokens;
+        // The removal of whitespace can join tokens, as in "{4, 5}".
+        return ignoresWhitespace
+                ? splitPattern(tokens.stream().map(RegexToken::text).collect(Collectors.joining()), false)
+                : tokens;
     }
 
     private static Kind classifyToken(Matcher token) {

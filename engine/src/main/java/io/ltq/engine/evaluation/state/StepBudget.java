@@ -11,13 +11,16 @@ public final class StepBudget {
     private static final int CHARACTERS_PER_STEP = 64;
     private static final int MAX_SLICE_STEPS = 100_000;
     // The bounds of the limit on the excess, which grows with the longest term that the slice has read.
-    private static final long MIN_EXCESS_LIMIT = 64_000_000;
+    public static final long MIN_EXCESS_LIMIT = 64_000_000;
     private static final long MAX_EXCESS_LIMIT = 512_000_000;
     private static final long EXCESS_PER_TERM_CHARACTER = 256;
 
     private long remainingSteps;
     private long excessCharacters;
     private long excessLimit = MIN_EXCESS_LIMIT;
+
+    /** The characters of this slice that do not count toward the limit. At most {@link #MIN_EXCESS_LIMIT}. */
+    private long exemptCharacters;
 
     /** The characters that are charged but make no whole step yet. */
     private long fractionalCharacters;
@@ -30,6 +33,7 @@ public final class StepBudget {
         remainingSteps = Math.max(1, Math.min(stepCount, MAX_SLICE_STEPS));
         grantedSteps = spentSteps + remainingSteps;
         excessCharacters = 0;
+        exemptCharacters = 0;
         excessLimit = MIN_EXCESS_LIMIT;
     }
 
@@ -62,6 +66,11 @@ public final class StepBudget {
         chargeCharacters(characterCount);
     }
 
+    /** Exempts an abandoned attempt from the limit, which leaves the limit to the next attempt. Its steps stay spent. */
+    public void exemptCharacters(long characterCount) {
+        exemptCharacters = Math.min(MIN_EXCESS_LIMIT, exemptCharacters + characterCount);
+    }
+
     /**
      * Charges for characters that an expression reads or writes.
      *
@@ -73,7 +82,7 @@ public final class StepBudget {
         fractionalCharacters %= CHARACTERS_PER_STEP;
         if (isExhausted()) {
             excessCharacters += characterCount;
-            if (excessCharacters > excessLimit) {
+            if (excessCharacters - exemptCharacters > excessLimit) {
                 throw new LtqException(
                         ErrorCode.CPU_LIMIT_EXCEEDED,
                         "string functions and regular expressions took more than " + excessLimit

@@ -6,6 +6,8 @@ import io.ltq.engine.evaluation.state.StepBudget;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +20,8 @@ class RegexProgramTest {
         "", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{1,}", "{0,2}", "{1,3}?"
     };
     private static final String[] CHARACTERS = {"a", "a", "b", "c", "A", " ", "\n", ".", "\u00C9", "\uD83D\uDE00"};
+
+    private static final String[] SPECIAL_LITERALS = {"\u00DF", "\u1E9E", "\u017F", "s", "\u0130", "i", "\u0301", "]"};
 
     private final Random random = new Random(1);
 
@@ -50,6 +54,49 @@ class RegexProgramTest {
         assertThat(matchCount).isBetween(4_000, 16_000);
     }
 
+    @Test
+    void findsAllMatchesAndGroupsOfJavaUtilRegexForEveryAcceptedPattern() {
+        int matchCount = 0;
+        for (int index = 0; index < 20_000; index++) {
+            String source = generateUnrestrictedPattern(2);
+            int flags = random.nextBoolean() ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0;
+            RegexProgram program = RegexProgram.compileTokens(RegexToken.splitPattern(source, false), flags);
+            if (program == null) {
+                continue;
+            }
+            String text = IntStream.range(0, random.nextInt(14))
+                    .mapToObj(unused -> chooseText(random.nextInt(4) == 0 ? SPECIAL_LITERALS : CHARACTERS))
+                    .collect(Collectors.joining());
+            boolean capturesGroups = !program.hasGroupInsideRepetition();
+            StepBudget budget = new StepBudget();
+            budget.startSlice(Integer.MAX_VALUE);
+            MeteredRegex.Search search =
+                    new MeteredRegex(source, flags == 0 ? "" : "i", capturesGroups).startSearch(text, budget);
+            RegexSimulation simulation = new RegexSimulation(program, text, budget, capturesGroups);
+            for (int startIndex = 0; startIndex <= text.length(); matchCount++) {
+                int[] expected = search.findNextMatch();
+                assertThat(simulation.findMatch(startIndex))
+                        .as("%s in %s", source, text)
+                        .isEqualTo(expected);
+                if (expected == null) {
+                    break;
+                }
+                int endIndex = expected[1];
+                startIndex = expected[0] < endIndex
+                        ? endIndex
+                        : endIndex + Character.charCount((text + " ").codePointAt(endIndex));
+            }
+        }
+        assertThat(matchCount).isGreaterThan(10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(a*)*", "(a|)+", "(?:a?b?){2}", "(^|a)*?", "\\b*", "(?c)[a]"})
+    void declinesPatternWhoseMatchesMightDiffer(String source) {
+        assertThat(RegexProgram.compileTokens(RegexToken.splitPattern(source, false), 0))
+                .isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"(a)\\1", "(?=a)", "(?<!a)b", "(?>a)", "a*+", "\\Ga", "\\R", "\\Qa\\E", "(a{1000}){1000}"})
     void declinesPatternThatNeedsBacktrackingOrIsTooLarge(String source) {
@@ -71,6 +118,22 @@ class RegexProgramTest {
                 + chooseText(QUANTIFIERS)
                 + chooseText(ATOMS)
                 + chooseText("", "", "+", "$");
+    }
+
+    private String generateUnrestrictedPattern(int depth) {
+        StringBuilder source = new StringBuilder();
+        for (int count = random.nextInt(4); count >= 0; count--) {
+            source.append(
+                    switch (random.nextInt(depth > 0 ? 9 : 6)) {
+                        case 0 -> chooseText("|", "|", "^", "$", "\\b", "\\B", "(?m)", "(?-u)", "(?i)");
+                        case 1 -> chooseText(SPECIAL_LITERALS) + chooseText("", "", "a", "?", "+");
+                        case 2, 3, 4, 5 -> chooseText(ATOMS) + chooseText(QUANTIFIERS);
+                        default ->
+                            chooseText("(", "(", "(?:") + generateUnrestrictedPattern(depth - 1) + ")"
+                                    + chooseText(QUANTIFIERS);
+                    });
+        }
+        return source.toString();
     }
 
     private String chooseText(String... texts) {
