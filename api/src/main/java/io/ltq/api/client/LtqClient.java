@@ -213,7 +213,7 @@ public final class LtqClient {
         EventConnection submitQuery(QueryRequest request, String idempotencyKey) {
             return recordOwner(transport.sendCall(
                     () -> {
-                        sentCredential = findCredential();
+                        sentCredential = selectSubmissionCredential();
                         QueryRequest body = request.withCredential(sentCredential);
                         return new Call("POST", QUERIES_PATH, body, signIn, null, idempotencyKey, CallKind.SUBMISSION);
                     },
@@ -266,6 +266,19 @@ public final class LtqClient {
                     owner,
                     null,
                     kind);
+        }
+
+        /** Without an issuer, a bearer token owns the idempotency key, so its renewal would start a second query. */
+        private @Nullable PodCredential selectSubmissionCredential() {
+            PodCredential current = findCredential();
+            if (sentCredential instanceof PodCredential.Bearer sent
+                    && current instanceof PodCredential.Bearer renewed) {
+                TokenClaims claims = TokenClaims.parseToken(sent.token());
+                if (claims.isKnownUnexpired() && claims.hasSameUser(TokenClaims.parseToken(renewed.token()))) {
+                    return sent;
+                }
+            }
+            return current;
         }
 
         private @Nullable PodCredential findCredential() {

@@ -21,6 +21,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LtqClientTest {
@@ -170,6 +172,30 @@ class LtqClientTest {
                 .isEqualTo(idempotencyKeys.get(1))
                 .isNotEqualTo(idempotencyKeys.get(2));
         assertThat(idempotencyKeys.get(3)).isEqualTo("feed-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"sub":"alice","exp":9000000000}           | {"sub":"alice"}           | true
+            {"webid":"a","sub":"1","exp":9000000000}   | {"webid":"a","sub":"2"}   | true
+            {"sub":"alice","exp":1}                    | {"sub":"alice"}           | false
+            {"sub":"alice"}                            | {"sub":"alice","jti":"2"} | false
+            {"sub":"alice","exp":9000000000}           | {"sub":"bob"}             | false
+            {"iss":"a","sub":"alice","exp":9000000000} | {"iss":"b","sub":"alice"} | false
+            no JSON                                    | {"sub":"alice"}           | false
+            """)
+    void repeatsSubmissionWithFirstTokenWhileItIsUnexpiredAndTheUsers(
+            String firstClaims, String nextClaims, boolean expectsFirst) {
+        replies.addAll(List.of(new Reply(503, "", false), new Reply(201, ACCEPTED + END, false)));
+        List<String> tokens = Stream.of(firstClaims, nextClaims)
+                .map(claims -> "e30." + Base64.getUrlEncoder().encodeToString(claims.getBytes(UTF_8)) + ".signature")
+                .toList();
+
+        createSignedInClient(() -> tokens.get(requests.isEmpty() ? 0 : 1))
+                .submitQuery(QUERY)
+                .close();
+
+        assertThat(requests.get(1).body()).contains(tokens.get(expectsFirst ? 0 : 1));
     }
 
     @Test
