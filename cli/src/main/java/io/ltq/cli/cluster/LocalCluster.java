@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 public final class LocalCluster {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+    private static final String OPERATOR_TOKEN_PREFIX = "--operator-token-file=";
     private static final int PROBE_INTERVAL_MILLIS = 100;
     private static final int PROBE_TIMEOUT_MILLIS = 2_000;
     private static final List<String> COORDINATOR_JVM_OPTIONS =
@@ -131,9 +132,7 @@ public final class LocalCluster {
         List<String> sharedArguments = new ArrayList<>(nodeArguments);
         sharedArguments.add("--coordinators=" + String.join(",", layout.listCoordinatorAddresses()));
         sharedArguments.add("--log-copies=" + Math.min(3, layout.nodeCount()));
-        if (nodeArguments.stream().noneMatch(argument -> argument.startsWith("--operator-token-file"))) {
-            sharedArguments.add("--operator-token-file=" + writeOperatorToken());
-        }
+        sharedArguments.addAll(prepareOperatorToken());
         for (int index = 0; index < layout.nodeCount(); index++) {
             String id = "node-" + index;
             List<String> arguments =
@@ -144,13 +143,29 @@ public final class LocalCluster {
         }
     }
 
-    private Path writeOperatorToken() throws IOException {
+    /**
+     * Makes the nodes' operator token readable in the cluster's directory, where {@code --data-dir} looks for it: as a link
+     * to the configured file, or else as a new token. Returns the arguments that the nodes need for it.
+     */
+    List<String> prepareOperatorToken() throws IOException {
         Path file = layout.directory().resolve(ClusterLayout.OPERATOR_TOKEN_FILE);
+        for (String argument : nodeArguments) {
+            if (argument.startsWith(OPERATOR_TOKEN_PREFIX)) {
+                Path configuredFile = Path.of(argument.substring(OPERATOR_TOKEN_PREFIX.length()));
+                // A node reports a missing file.
+                if (Files.exists(configuredFile) && !(Files.exists(file) && Files.isSameFile(file, configuredFile))) {
+                    Files.deleteIfExists(file);
+                    Files.createSymbolicLink(file, configuredFile.toAbsolutePath());
+                }
+                return List.of();
+            }
+        }
         byte[] token = new byte[32];
         new SecureRandom().nextBytes(token);
         Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        return Files.writeString(file, HexFormat.of().formatHex(token));
+        Files.writeString(file, HexFormat.of().formatHex(token));
+        return List.of(OPERATOR_TOKEN_PREFIX + file);
     }
 
     private void awaitReadiness() throws IOException, InterruptedException {
