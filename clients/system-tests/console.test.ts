@@ -309,6 +309,7 @@ test("keeps a query and its options through a reload and the choice of an exampl
   await page.getByLabel("Example", { exact: true }).selectOption("Followed users");
   assert.match(await page.getByLabel("SPARQL query").inputValue(), /sn:follows/);
   await page.reload();
+  await page.getByLabel("Access token").fill(cluster.userToken);
   await page.getByLabel("History").selectOption("ASK { ?s :draft ?o }");
   await assertDraft();
   await page.getByLabel("History").press("End");
@@ -550,6 +551,19 @@ test("after a reload, lists a user's history only once that user's token is back
   assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /secret/);
   await page.getByLabel("Access token").fill(cluster.userToken);
   assert.match((await page.getByLabel("History").textContent()) ?? "", /secret/);
+});
+
+test("after reloads, keeps a user's draft out of the next user's history", async (context) => {
+  for (const nextToken of ["", `e30.${btoa('{"sub":"next-user"}')}.signature`]) {
+    const page = await openPage(context, browser, cluster.consoleUrl);
+    await fillQuery(page, "ASK { VALUES ?secret { 1 } }");
+    await page.reload();
+    await page.getByLabel("Access token").fill(nextToken);
+    await page.reload();
+    await page.getByLabel("Access token").fill(nextToken);
+    await page.getByLabel("Example", { exact: true }).selectOption("Followed users");
+    assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /secret/);
+  }
 });
 
 test("keeps the manifest's filter, scroll position, selection and focus through a rerun", async (context) => {

@@ -4,7 +4,7 @@ import { getElement } from "./dom.js";
 import { createExamples, EXAMPLE_RULE } from "./examples.js";
 import { formatError } from "./format.js";
 import { QueryEditor } from "./query-editor.js";
-import { QueryHistory, type Draft } from "./query-history.js";
+import { QueryHistory, type Draft, type Entry } from "./query-history.js";
 
 /** The editor with its examples, history, options and token. The token exists only as the value of its input. */
 export class QueryForm {
@@ -18,6 +18,8 @@ export class QueryForm {
   readonly #exampleSelect = getElement("examples", HTMLSelectElement);
   /** The text of the last example or of the previous user, which the history does not keep unless it is run. */
   #transientQuery: string | undefined;
+  /** The text that a user left in the editor before a reload or a change of user. It stays that user's until it is edited. */
+  #inheritedDraft: Entry | undefined;
 
   constructor(onSubmit: (request: QueryRequest) => void) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
@@ -32,7 +34,7 @@ export class QueryForm {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#tokenInput.ariaInvalid = null;
-      this.#history.addEntry(this.#readDraft());
+      this.#history.addEntry(this.#readDraft(), this.#history.userKey);
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {
@@ -46,6 +48,7 @@ export class QueryForm {
     window.addEventListener("hashchange", () => this.#consumeFragment());
 
     const draft = this.#history.loadDraft();
+    this.#inheritedDraft = draft;
     if (draft?.query) this.#writeDraft(draft);
     else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
@@ -89,9 +92,17 @@ export class QueryForm {
   /** Moves the user's own query to the history first. */
   #replaceDraft(draft: Draft, exampleTitle = ""): void {
     const previousDraft = this.#readDraft();
-    if (previousDraft.query && previousDraft.query !== this.#transientQuery) this.#history.addEntry(previousDraft);
+    if (previousDraft.query && previousDraft.query !== this.#transientQuery) {
+      this.#history.addEntry(previousDraft, this.#findAuthorKey());
+    }
     this.#exampleSelect.value = exampleTitle;
     this.#writeDraft(draft);
+  }
+
+  /** Returns the key of the user to whom the editor's text belongs. */
+  #findAuthorKey(): string | undefined {
+    const inherited = this.#inheritedDraft;
+    return (inherited?.query === this.#readDraft().query ? inherited?.userKey : undefined) ?? this.#history.userKey;
   }
 
   /** Options stay in effect while they are collapsed, so their summary names them. */
@@ -103,7 +114,7 @@ export class QueryForm {
     getElement("options-note", HTMLElement).textContent = labels.length > 0 ? `(${labels.join(", ")})` : "";
     this.#resetButton.hidden = labels.length === 0;
     this.#editor.renderLineNumbers();
-    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options });
+    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options, userKey: this.#findAuthorKey() });
   }
 
   #loadExample(rule = EXAMPLE_RULE): void {
@@ -117,8 +128,11 @@ export class QueryForm {
   #applyToken(): void {
     const userKey = findUserKey(this.getToken());
     if (userKey !== this.#history.userKey) {
-      if (this.#history.userKey !== undefined) this.#transientQuery = this.#readDraft().query;
+      const inherited = { query: this.#readDraft().query, userKey: this.#findAuthorKey() };
+      if (inherited.userKey !== undefined && inherited.userKey !== userKey) this.#transientQuery = inherited.query;
+      this.#inheritedDraft = inherited;
       this.#history.changeUser(userKey);
+      this.#handleChange();
     }
     this.onTokenChange?.(this.getToken());
   }

@@ -3,8 +3,8 @@ import { getElement } from "./dom.js";
 /** The values of the form's named fields. The token's input has no name, so it is never stored. */
 export type Draft = Partial<Record<string, string>>;
 
-/** A draft in the history. `userKey` is absent if the form had no user's token. */
-type Entry = Draft & { userKey?: string };
+/** A stored draft. `userKey` is absent if the form had no user's token. */
+export type Entry = Draft & { userKey?: string };
 
 const HISTORY_KEY = "ltq.history";
 const DRAFT_KEY = "ltq.draft";
@@ -43,19 +43,19 @@ export class QueryHistory {
     this.#storeEntries(this.#entries);
   }
 
-  addEntry(draft: Draft): void {
-    const entry: Entry = { ...draft, userKey: this.#userKey };
+  addEntry(draft: Draft, userKey: string | undefined): void {
+    const entry: Entry = { ...draft, userKey };
     const others = readDrafts("localStorage", HISTORY_KEY).filter(
       (other) => JSON.stringify(other) !== JSON.stringify(entry),
     );
     this.#storeEntries([entry, ...others].slice(0, MAX_ENTRY_COUNT));
   }
 
-  saveDraft(draft: Draft): void {
+  saveDraft(draft: Entry): void {
     writeDrafts("sessionStorage", DRAFT_KEY, [draft]);
   }
 
-  loadDraft(): Draft | undefined {
+  loadDraft(): Entry | undefined {
     return readDrafts("sessionStorage", DRAFT_KEY)[0];
   }
 

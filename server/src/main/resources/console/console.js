@@ -983,8 +983,8 @@ var QueryHistory = class {
     this.#loadEntries();
     this.#storeEntries(this.#entries);
   }
-  addEntry(draft) {
-    const entry = { ...draft, userKey: this.#userKey };
+  addEntry(draft, userKey) {
+    const entry = { ...draft, userKey };
     const others = readDrafts("localStorage", HISTORY_KEY).filter(
       (other) => JSON.stringify(other) !== JSON.stringify(entry)
     );
@@ -1037,6 +1037,8 @@ var QueryForm = class {
   #exampleSelect = getElement("examples", HTMLSelectElement);
   /** The text of the last example or of the previous user, which the history does not keep unless it is run. */
   #transientQuery;
+  /** The text that a user left in the editor before a reload or a change of user. It stays that user's until it is edited. */
+  #inheritedDraft;
   constructor(onSubmit) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
@@ -1050,7 +1052,7 @@ var QueryForm = class {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#tokenInput.ariaInvalid = null;
-      this.#history.addEntry(this.#readDraft());
+      this.#history.addEntry(this.#readDraft(), this.#history.userKey);
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {
@@ -1062,6 +1064,7 @@ var QueryForm = class {
     options.addEventListener("invalid", () => options.open = true, { capture: true });
     window.addEventListener("hashchange", () => this.#consumeFragment());
     const draft = this.#history.loadDraft();
+    this.#inheritedDraft = draft;
     if (draft?.query) this.#writeDraft(draft);
     else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
@@ -1097,9 +1100,16 @@ var QueryForm = class {
   /** Moves the user's own query to the history first. */
   #replaceDraft(draft, exampleTitle = "") {
     const previousDraft = this.#readDraft();
-    if (previousDraft.query && previousDraft.query !== this.#transientQuery) this.#history.addEntry(previousDraft);
+    if (previousDraft.query && previousDraft.query !== this.#transientQuery) {
+      this.#history.addEntry(previousDraft, this.#findAuthorKey());
+    }
     this.#exampleSelect.value = exampleTitle;
     this.#writeDraft(draft);
+  }
+  /** Returns the key of the user to whom the editor's text belongs. */
+  #findAuthorKey() {
+    const inherited = this.#inheritedDraft;
+    return (inherited?.query === this.#readDraft().query ? inherited?.userKey : void 0) ?? this.#history.userKey;
   }
   /** Options stay in effect while they are collapsed, so their summary names them. */
   #handleChange() {
@@ -1110,7 +1120,7 @@ var QueryForm = class {
     getElement("options-note", HTMLElement).textContent = labels.length > 0 ? `(${labels.join(", ")})` : "";
     this.#resetButton.hidden = labels.length === 0;
     this.#editor.renderLineNumbers();
-    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options });
+    this.#history.saveDraft(this.#exampleSelect.value ? {} : { query, ...options, userKey: this.#findAuthorKey() });
   }
   #loadExample(rule = EXAMPLE_RULE) {
     const query = createExamples(this.getToken())[this.#exampleSelect.value];
@@ -1122,8 +1132,11 @@ var QueryForm = class {
   #applyToken() {
     const userKey = findUserKey(this.getToken());
     if (userKey !== this.#history.userKey) {
-      if (this.#history.userKey !== void 0) this.#transientQuery = this.#readDraft().query;
+      const inherited = { query: this.#readDraft().query, userKey: this.#findAuthorKey() };
+      if (inherited.userKey !== void 0 && inherited.userKey !== userKey) this.#transientQuery = inherited.query;
+      this.#inheritedDraft = inherited;
       this.#history.changeUser(userKey);
+      this.#handleChange();
     }
     this.onTokenChange?.(this.getToken());
   }
