@@ -34,7 +34,7 @@ The `clients-regex-*` scripts share `clients-regex-support.mjs`.
 Seen once:
 
 - A token that is pasted over the old one never reaches the console's running query, which ended `partial` with 81 `credential_rejected`. By reading, the same holds for any client with only `getToken`, `setTokenSupplier` or `--token-file`, since only a `podCredential` is polled. The label is right, but the manual does not state the limit.
-- `REPLACE(?text, "\\B.", ...)` on a short text splits an emoji's surrogate pair, and the value has `?` in its place (JDK 17). The simulation does not split it.
+- `REPLACE(?text, "\\B.", ...)` on a short text splits an emoji's surrogate pair, and the value has `?` in its place (JDK 17). [Fixed](../bugs/regex-result-depends-on-length.md).
 - `--parameter x=ex:a#b` becomes `ex:a`, because `#` starts a Turtle comment. `--base` does not apply to `--parameter 'x=<#me>'`, which is refused.
 - `LTQ_SEED='A B'` and `LTQ_SEED='A,'` are each fetched as one URL, without a warning.
 
