@@ -11,4 +11,4 @@ Independent tests of documents, guards and values, run by models, found them.
 Repeating the request for RDF after a 500 would only have moved the first bug to two errors in a row.
 
 **Costs:** an empty page on Node Solid Server, which answers 500 for it, makes an answer partial. Documents whose context is at a saturated pod give no rows instead of possibly wrong ones.
-Bytes after the last gzip member fail the document.
+Bytes after the last gzip member, other than [padding](gzip-trailing-padding.md), fail the document.

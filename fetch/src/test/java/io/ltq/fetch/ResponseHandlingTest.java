@@ -322,6 +322,30 @@ class ResponseHandlingTest extends LoopbackFixture {
         results.stream().skip(1).forEach(result -> assertMissed(result, Reason.HTTP_ERROR, "gzip"));
     }
 
+    @Test
+    void ignoresWhitespaceAndZerosAfterLastGzipMember() throws IOException {
+        byte[] member = compressBody(TestServer.TURTLE.getBytes(UTF_8));
+        List<String> suffixes = List.of("\n", "\r\n\0\0 ", "\nx");
+        String origin = startServer(
+                        Protocol.HTTP_1,
+                        call -> call.sendResponse(
+                                200,
+                                ArrayUtils.addAll(
+                                        ArrayUtils.addAll(member, member),
+                                        suffixes.get(Integer.parseInt(
+                                                        call.path().substring(3)))
+                                                .getBytes(UTF_8)),
+                                "content-encoding",
+                                "gzip"))
+                .getOrigin();
+
+        List<FetchResult> results = fetchDocuments(createUrls(suffixes.size(), index -> origin + "/a/" + index), null);
+
+        assertThat(getBodyText(results.get(0))).isEqualTo(TestServer.TURTLE.repeat(2));
+        assertThat(getBodyText(results.get(1))).isEqualTo(TestServer.TURTLE.repeat(2));
+        assertMissed(results.get(2), Reason.HTTP_ERROR, "gzip");
+    }
+
     private static byte[] compressBody(byte[] body) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(compressed)) {

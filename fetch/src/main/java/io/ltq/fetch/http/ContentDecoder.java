@@ -20,8 +20,15 @@ final class ContentDecoder {
         if (isEncoded && bytes.length <= maxBytes) {
             // Requests accept gzip only, and any other coding fails the check of its magic number.
             // The JDK's decoder would take a damaged header of a later member for the end of the body.
+            ByteArrayInputStream source = new ByteArrayInputStream(bytes);
+            int paddingLength = measurePadding(bytes);
             try (InputStream input = GzipCompressorInputStream.builder()
-                    .setInputStream(new ByteArrayInputStream(bytes))
+                    .setInputStream(source)
+                    .setOnMemberEnd(member -> {
+                        if (source.available() <= paddingLength) {
+                            source.skipNBytes(source.available());
+                        }
+                    })
                     .setDecompressConcatenated(true)
                     .get()) {
                 decoded = input.readNBytes(maxBytes + 1);
@@ -35,5 +42,14 @@ final class ContentDecoder {
         return decoded.length > maxBytes
                 ? new Result(null, Failure.createTooLarge(maxBytes))
                 : new Result(Body.of(decoded), null);
+    }
+
+    /** Counts the trailing zeros and whitespace, which scripts and archivers append and which start no gzip member. */
+    private static int measurePadding(byte[] bytes) {
+        int end = bytes.length;
+        while (end > 0 && "\0\t\n\r ".indexOf(bytes[end - 1]) >= 0) {
+            end--;
+        }
+        return bytes.length - end;
     }
 }
