@@ -209,6 +209,20 @@ class QueryCredentialTest {
         assertThat(cluster.pods.updatedCredentials).containsExactly(shortLivedSuccessor);
     }
 
+    @Test
+    void replacesExpiredTokenByValidOneThatWasIssuedEarlier() {
+        Instant now = Instant.now();
+        PodCredential valid = createBearer(now.minusSeconds(120), now.plusSeconds(3600));
+        OpenStream stream = executor.client().startHeldQuery(createBearer(now.minusSeconds(60), now.minusSeconds(1)));
+
+        anonymousClient
+                .withTokenSupplier(() -> cluster.issuer.mintToken("alice"))
+                .resumeQuery(stream.getQueryId(), 3, valid)
+                .close();
+
+        assertThat(cluster.pods.updatedCredentials).containsExactly(valid);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             token        | {"type":"bearer","token":"%s"}

@@ -48,8 +48,12 @@ final class CredentialUpdater {
         int issueOrder = compareTimes(candidateClaims.findIssueMillis(), currentClaims.findIssueMillis());
         int expiryOrder = compareTimes(candidateClaims.findExpiryMillis(), currentClaims.findExpiryMillis());
         return candidate instanceof PodCredential.Withheld
-                || candidateClaims.findExpiryMillis().orElse(Long.MAX_VALUE) <= TimeSource.SYSTEM.getEpochMillis()
-                || (issueOrder != 0 ? issueOrder : expiryOrder) < 0;
+                || hasExpired(candidateClaims)
+                || (!hasExpired(currentClaims) && (issueOrder != 0 ? issueOrder : expiryOrder) < 0);
+    }
+
+    private static boolean hasExpired(TokenClaims claims) {
+        return claims.findExpiryMillis().orElse(Long.MAX_VALUE) <= TimeSource.SYSTEM.getEpochMillis();
     }
 
     private static int compareTimes(OptionalLong left, OptionalLong right) {
