@@ -31,8 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +59,8 @@ public final class PodLookups implements WebLookups {
     private final TimeSource time;
 
     // Separate, because anyone can cause a lookup of keys, but only a validly signed token that of a profile.
-    private final Semaphore jsonSlots = new Semaphore(MAX_OPEN_LOOKUPS);
-    private final Semaphore profileSlots = new Semaphore(MAX_OPEN_LOOKUPS);
+    private final LookupSlots jsonSlots = new LookupSlots(MAX_OPEN_LOOKUPS);
+    private final LookupSlots profileSlots = new LookupSlots(MAX_OPEN_LOOKUPS);
 
     public PodLookups(QueryEngine engine, DocumentFetcher fetcher, Executor workers, TimeSource time) {
         this.engine = engine;
@@ -72,7 +71,7 @@ public final class PodLookups implements WebLookups {
 
     @Override
     public CompletableFuture<String> fetchJson(String url) {
-        return runLookup(jsonSlots, () -> fetchResult(url, MAX_REDIRECT_COUNT))
+        return runLookup(jsonSlots, eviction -> fetchResult(url, MAX_REDIRECT_COUNT, eviction))
                 .thenApply(result -> readJson(url, result));
     }
 
@@ -80,26 +79,26 @@ public final class PodLookups implements WebLookups {
     public CompletableFuture<Set<String>> fetchIssuers(String webId) {
         return runLookup(
                 profileSlots,
-                () -> startIssuerQuery(webId)
-                        .thenCompose(
-                                query -> query.getStopFuture().thenApplyAsync(unused -> readIssuers(query), workers)));
+                eviction -> startIssuerQuery(webId).thenCompose(query -> {
+                    eviction.thenRun(query::cancelQuery);
+                    return query.getStopFuture().thenApplyAsync(unused -> readIssuers(query), workers);
+                }));
     }
 
-    private <T> CompletableFuture<T> runLookup(Semaphore slots, Supplier<CompletableFuture<T>> lookup) {
-        if (!slots.tryAcquire()) {
-            return CompletableFuture.failedFuture(
-                    new LtqException(ErrorCode.UNAVAILABLE, "too many sign-ins are waiting for lookups; retry"));
-        }
-        return CompletableFuture.supplyAsync(lookup, workers)
-                .thenCompose(started -> started)
-                .whenComplete((value, failure) -> slots.release());
+    private <T> CompletableFuture<T> runLookup(
+            LookupSlots slots, Function<CompletableFuture<Void>, CompletableFuture<T>> lookup) {
+        return slots.runLookup(
+                eviction -> CompletableFuture.completedFuture(eviction).thenComposeAsync(lookup, workers));
     }
 
-    private CompletableFuture<FetchResult> fetchResult(String url, int remainingRedirects) {
+    private CompletableFuture<FetchResult> fetchResult(
+            String url, int remainingRedirects, CompletableFuture<Void> eviction) {
         long nowNanos = time.getNanos();
         int timeoutMs = (int) TokenEndpointClient.RESPONSE_TIMEOUT.toMillis();
         CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>()
                 .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), timeoutMs, MILLISECONDS);
+        eviction.thenRun(
+                () -> response.complete(new FetchResult.Missed(Reason.CANCELLED, 0, "too many lookups are open")));
         FetchSession session = fetcher.openSession(
                 new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), timeoutMs, 0),
                 (requestId, result) -> response.complete(result));
@@ -113,7 +112,7 @@ public final class PodLookups implements WebLookups {
                                     && remainingRedirects > 0
                                     && (!url.startsWith("https:")
                                             || redirect.location().startsWith("https:"))
-                            ? fetchResult(redirect.location(), remainingRedirects - 1)
+                            ? fetchResult(redirect.location(), remainingRedirects - 1, eviction)
                             : CompletableFuture.completedFuture(result);
                 },
                 workers);
