@@ -20,8 +20,7 @@ form in `xsd:string` of dates and durations. The other differences were Oxigraph
 the two extends, and cases in which the specification has ltq's result, such as NaN under `<` and the effective boolean value of a tagged string.
 
 ## Cost
-`ArqCorrections` gives the verifier and the property tests the corrected comparisons, date parts, `STR` and `SUBSTR`. For the rarer
-corrections, the verifier still has Jena's values.
+`ArqCorrections` gives the verifier and the property tests the corrected comparisons, date parts, `STR` and `SUBSTR`. [The others followed](verifier-rejects-right-rows.md).
 
 ## Test
 `FunctionValuesTest` and `LinkQueryLiteralTest`.

@@ -1,16 +1,20 @@
 package io.ltq.bench.oracle;
 
-import java.util.Arrays;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.util.List;
 import java.util.Locale;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.XMLGregorianCalendar;
+import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
-import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.TransformCopy;
 import org.apache.jena.sparql.algebra.Transformer;
+import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.expr.E_Equals;
+import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_If;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotOneOf;
@@ -21,6 +25,7 @@ import org.apache.jena.sparql.expr.ExprEvalException;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction1;
 import org.apache.jena.sparql.expr.ExprFunction2;
+import org.apache.jena.sparql.expr.ExprFunction3;
 import org.apache.jena.sparql.expr.ExprFunctionN;
 import org.apache.jena.sparql.expr.ExprList;
 import org.apache.jena.sparql.expr.ExprTransformCopy;
@@ -28,8 +33,9 @@ import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.ValueSpace;
 import org.apache.jena.sparql.expr.nodevalue.XSDFuncOp;
 import org.apache.jena.sparql.function.CastXSD;
+import org.apache.jena.sparql.function.FunctionEnvBase;
 
-/** Replaces the comparisons and common functions in which ARQ deviates from SPARQL 1.1. */
+/** Replaces the operators and functions in which ARQ deviates from SPARQL 1.1. */
 public final class ArqCorrections {
     private ArqCorrections() {}
 
@@ -40,7 +46,7 @@ public final class ArqCorrections {
     /** Orders as ARQ does, except that equal values tie, and that a time without a zone is in UTC. */
     static int compareSortKeys(NodeValue left, NodeValue right) {
         if (left.isString() && right.isString()) {
-            return compareStrings(left, right);
+            return XPathStrings.compareStrings(left, right);
         }
         if (left.hasDateTime() && left.getValueSpace() == right.getValueSpace()) {
             int order = XSDFuncOp.compareDateTimeFO(left, right);
@@ -66,20 +72,17 @@ public final class ArqCorrections {
                 && (Double.isNaN(left.getDouble()) || Double.isNaN(right.getDouble()))) {
             return NodeValue.booleanReturn(operator.getOpName().equals("!="));
         }
+        if (left.isDuration() && right.isDuration() && operator.getOpName().matches("[<>]=?")) {
+            return operator.eval(NodeValue.makeInteger(XPathTimes.compareDurations(left, right)), NodeValue.nvZERO);
+        }
         if (left.isDate() && right.isDate()) {
             // ARQ compares dates in different time zones as if both began at the same hour.
             return operator.eval(
                     CastXSD.cast(left, XSDDatatype.XSDdateTime), CastXSD.cast(right, XSDDatatype.XSDdateTime));
         }
         return left.isString() && right.isString()
-                ? operator.eval(NodeValue.makeInteger(compareStrings(left, right)), NodeValue.nvZERO)
+                ? operator.eval(NodeValue.makeInteger(XPathStrings.compareStrings(left, right)), NodeValue.nvZERO)
                 : operator.eval(normalizeOperand(left), normalizeOperand(right));
-    }
-
-    private static int compareStrings(NodeValue left, NodeValue right) {
-        return Arrays.compare(
-                left.getString().codePoints().toArray(),
-                right.getString().codePoints().toArray());
     }
 
     private static NodeValue normalizeOperand(NodeValue value) {
@@ -93,19 +96,37 @@ public final class ArqCorrections {
         return value.isNumber() && !value.isDecimal() && value.getDouble() == 0 ? NodeValue.nvZERO : value;
     }
 
-    private static NodeValue takeSubstring(ExprFunction call, List<NodeValue> arguments) {
-        NodeValue whole = XSDFuncOp.substring(arguments.get(0), NodeValue.nvONE);
-        double start = Math.floor(arguments.get(1).getDouble() + 0.5);
-        double end = call.numArgs() > 2 ? start + Math.floor(arguments.get(2).getDouble() + 0.5) : Double.MAX_VALUE;
-        int[] codePoints = whole.getString().codePoints().toArray();
-        StringBuilder text = new StringBuilder();
-        for (int position = 1; position <= codePoints.length; position++) {
-            if (position >= start && position < end) {
-                text.appendCodePoint(codePoints[position - 1]);
-            }
+    private static BigDecimal computeField(ExprFunction1 call, NodeValue value) {
+        if (!XPathTimes.isTemporal(value)) {
+            throw new ExprEvalException("expected a date, a time or a duration, got " + value);
         }
-        return NodeValue.makeNode(
-                NodeFactory.createLiteralLang(text.toString(), whole.asNode().getLiteralLanguage()));
+        BigDecimal field = call.eval(XPathTimes.normalizeValue(value)).getDecimal();
+        return value.isDuration() && value.getDuration().getSign() < 0
+                ? field.abs().negate()
+                : field;
+    }
+
+    private static NodeValue roundNumber(NodeValue number) {
+        if (!number.isNumber() || number.isDecimal()) {
+            return XSDFuncOp.round(number);
+        }
+        double value = number.getDouble();
+        // Larger values are integers already.
+        double rounded = Math.abs(value) < 0x1p52 ? Math.copySign((double) Math.round(value), value) : value;
+        return number.isFloat() ? NodeValue.makeFloat((float) rounded) : NodeValue.makeDouble(rounded);
+    }
+
+    /** Returns {@code operand} such that an ill-formed boolean or number has the effective boolean value false. */
+    private static Expr toCondition(ExprFunction call, Expr operand) {
+        return new CorrectedCall(call, new ExprList(operand), values -> {
+            NodeValue value = values.get(0);
+            boolean isIllFormed = value.isLiteral()
+                    && !value.isNumber()
+                    && !value.isBoolean()
+                    && (XSDFuncOp.isNumeric(value.asNode())
+                            || value.getDatatypeURI().equals(XSDDatatype.XSDboolean.getURI()));
+            return isIllFormed ? NodeValue.FALSE : value;
+        });
     }
 
     @FunctionalInterface
@@ -123,32 +144,52 @@ public final class ArqCorrections {
                             call,
                             arguments,
                             values -> NodeValue.makeInteger(
-                                    call.eval(values.get(0)).getInteger()));
+                                    computeField(call, values.get(0)).toBigInteger()));
                 case "seconds" ->
                     new CorrectedCall(
-                            call,
-                            arguments,
-                            values -> NodeValue.makeDecimal(
-                                    call.eval(values.get(0)).getDecimal()));
-                case "str" ->
+                            call, arguments, values -> NodeValue.makeDecimal(computeField(call, values.get(0))));
+                case "str", "iri", "uri" ->
                     new CorrectedCall(call, arguments, values -> {
                         if (values.get(0).isBlank()) {
-                            throw new ExprEvalException("STR is not defined for a blank node");
+                            throw new ExprEvalException(getName(call) + " is not defined for a blank node");
                         }
-                        return call.eval(values.get(0));
+                        return call.copy(values.get(0)).eval(BindingFactory.empty(), new FunctionEnvBase());
                     });
+                case "round" -> new CorrectedCall(call, arguments, values -> roundNumber(values.get(0)));
+                case "encode_for_uri" ->
+                    new CorrectedCall(call, arguments, values -> XPathStrings.encodeForUri(values.get(0)));
+                case "not" -> call.copy(toCondition(call, argument));
                 default -> super.transform(call, argument);
             };
         }
 
         @Override
         public Expr transform(ExprFunction2 call, Expr left, Expr right) {
-            return List.of("eq", "ne", "lt", "le", "gt", "ge").contains(getName(call))
-                    ? new CorrectedCall(
+            ExprList arguments = new ExprList(List.of(left, right));
+            return switch (getName(call)) {
+                case "eq", "ne", "lt", "le", "gt", "ge" ->
+                    new CorrectedCall(call, arguments, values -> compareOperands(call, values.get(0), values.get(1)));
+                case "add", "subtract", "multiply", "divide" ->
+                    new CorrectedCall(
                             call,
-                            new ExprList(List.of(left, right)),
-                            values -> compareOperands(call, values.get(0), values.get(1)))
-                    : super.transform(call, left, right);
+                            arguments,
+                            values -> XPathTimes.isTemporal(values.get(0))
+                                    ? XPathTimes.applyOperator(call.getOpName(), values.get(0), values.get(1))
+                                    : call.eval(values.get(0), values.get(1)));
+                case "langmatches" ->
+                    new CorrectedCall(
+                            call, arguments, values -> XPathStrings.matchLanguage(values.get(0), values.get(1)));
+                case "strlang" ->
+                    new CorrectedCall(
+                            call, arguments, values -> XPathStrings.createTaggedLiteral(values.get(0), values.get(1)));
+                case "and", "or" -> call.copy(toCondition(call, left), toCondition(call, right));
+                default -> super.transform(call, left, right);
+            };
+        }
+
+        @Override
+        public Expr transform(ExprFunction3 call, Expr first, Expr second, Expr third) {
+            return super.transform(call, call instanceof E_If ? toCondition(call, first) : first, second, third);
         }
 
         @Override
@@ -162,9 +203,17 @@ public final class ArqCorrections {
                 Expr test = arguments.size() == 1 ? new E_OneOf(arguments.get(0), new ExprList()) : disjunction;
                 return call instanceof E_NotOneOf ? new E_LogicalNot(test) : test;
             }
-            return getName(call).equals("substr")
-                    ? new CorrectedCall(call, arguments, values -> takeSubstring(call, values))
-                    : super.transform(call, arguments);
+            if (call instanceof E_Function function
+                    && arguments.size() == 1
+                    && TypeMapper.getInstance().getTypeByName(function.getFunctionIRI())
+                            instanceof XSDDatatype target) {
+                return new CorrectedCall(call, arguments, values -> XPathCasts.castValue(values.get(0), target));
+            }
+            return switch (getName(call)) {
+                case "substr" -> new CorrectedCall(call, arguments, XPathStrings::takeSubstring);
+                case "replace" -> new CorrectedCall(call, arguments, XPathStrings::replaceMatches);
+                default -> super.transform(call, arguments);
+            };
         }
 
         private static String getName(ExprFunction call) {
@@ -177,14 +226,24 @@ public final class ArqCorrections {
         private final Implementation implementation;
 
         CorrectedCall(ExprFunction original, ExprList arguments, Implementation implementation) {
-            super("corrected-" + original.getFunctionSymbol().getSymbol(), arguments);
+            super(
+                    "corrected-"
+                            + (original instanceof E_Function function
+                                    ? function.getFunctionIRI()
+                                    : original.getFunctionSymbol().getSymbol()),
+                    arguments);
             this.original = original;
             this.implementation = implementation;
         }
 
         @Override
         public NodeValue eval(List<NodeValue> arguments) {
-            return implementation.computeValue(arguments);
+            try {
+                return implementation.computeValue(arguments);
+            } catch (ArithmeticException | DateTimeException | IllegalArgumentException exception) {
+                throw new ExprEvalException(
+                        "invalid argument of " + getFunctionSymbol().getSymbol(), exception);
+            }
         }
 
         @Override

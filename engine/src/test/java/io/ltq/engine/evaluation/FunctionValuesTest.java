@@ -3,6 +3,8 @@ package io.ltq.engine.evaluation;
 import static io.ltq.engine.evaluation.EvaluationDriver.startQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -91,5 +93,12 @@ class FunctionValuesTest {
 
         assertThat(driver.getRows().get(0).get(0))
                 .isEqualTo(driver.getRows().get(0).get(1));
+        // The verifier has another NOW(), and Jena cannot parse ten fractional digits.
+        if (!expression.contains("NOW()") && !expression.contains(".5000000001")) {
+            assertThat(new ArqOracle(EvaluationDriver.PREFIXES + "SELECT (" + expression + " AS ?actual) {}")
+                            .computeRows(Map.of(), List.of()))
+                    .as("the verifier's value of " + expression)
+                    .containsExactly(driver.getRows().get(0).subList(0, 1));
+        }
     }
 }
