@@ -131,6 +131,21 @@ class ResultReplayTest {
     }
 
     @Test
+    void replaysNoResultThatTheOldDeadlineCaused() {
+        List<FetchResult> results = List.of(
+                createDocument("text/turtle", 10),
+                new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0),
+                createDocument("text/turtle", 10).asAnonymousCopy());
+        fetchAndLoseExecutor(createContext(executor, "user", "token").withQueryId("query"), results);
+
+        List<FetchResult> actual = fetchDocuments(
+                successor, createContext(successor, "user", "token").withQueryId("query"), results.size());
+
+        assertThat(actual.get(0)).isInstanceOf(Fetched.class);
+        assertThat(actual.subList(1, 3)).containsOnly(FETCHED_AGAIN);
+    }
+
+    @Test
     void replaysResultThatArrivesAfterTheLoss() throws InterruptedException {
         FetchSession session = executor.fetcher.openSession(
                 createContext(executor, "user", "token").withQueryId("query"), (requestId, result) -> {});

@@ -51,12 +51,17 @@ public final class RetainedSession implements AutoCloseable {
     public synchronized void addResult(int requestNumber, FetchResult result) {
         String url = openUrlsByNumber.remove(requestNumber);
         int bodyBytes = result instanceof FetchResult.Fetched document ? document.body().length : 0;
-        // A request is shed for its query's deadline, which a takeover starts again.
-        boolean wasShed = result instanceof FetchResult.Missed missed && missed.reason() == Reason.POD_RATE_LIMIT;
-        if (url != null && !wasShed && byteCount + bodyBytes <= maxBytes) {
+        if (url != null && !wasShed(result) && byteCount + bodyBytes <= maxBytes) {
             resultsByUrl.put(url, result);
             byteCount += bodyBytes;
         }
+    }
+
+    /** A request is shed if its pod has no permit before the query's deadline, which a takeover starts again. */
+    private static boolean wasShed(FetchResult result) {
+        return result instanceof FetchResult.Missed missed
+                ? missed.reason() == Reason.POD_RATE_LIMIT || missed.reason() == Reason.POD_UNAVAILABLE
+                : result instanceof FetchResult.Fetched document && document.isAnonymousCopy();
     }
 
     /** Returns the present size plus a reserve for the open requests, and from now on drops results that exceed it. */
