@@ -14,3 +14,7 @@ HTTP, where browsers omit that header, it compares `Origin` with `Host`, unless 
 has neither header, so an image there still starts a query.
 
 **Tests:** `QueryApiTest.startsNoQueryForAForeignPage` and `startsNoQueryForAnImageOfAForeignPage`.
+
+**Still open:** `guards-foreign-get-over-http`. A page can suppress `Referer`, and its frame then sends the same request as a URL in the address bar. Checking `Referer` would thus stop
+no deliberate page, and would refuse the own pages of a proxy that replaces `Host`. Refusing all browsers by `User-Agent` would also refuse the stock clients that call themselves Mozilla,
+and requiring a header of ltq's would break the SPARQL Protocol. HTTPS or sign-in prevents it.

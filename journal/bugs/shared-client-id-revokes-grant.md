@@ -1,6 +1,6 @@
 # Tabs that share a Client ID Document end each other's pod access
 
-**Found by** reading, by a model, and confirmed on Community Solid Server 7.2: after a second consent for one client in one browser, the first refresh token got `invalid_grant`.
+**Found by** reading, by a model, and confirmed on Community Solid Server 7.2: after a second consent for one client in one browser, the first refresh token got `invalid_grant`. Script: `clients-shared-client-id-ends-grant`.
 
 **Cause.** The provider's `PickWebIdHandler` destroys the session's earlier grant to that client at each consent.
 

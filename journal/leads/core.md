@@ -34,7 +34,7 @@ wall clock steps. Runs 2-4 also sent probes: a chain of eight documents that tak
 4. `QueryDirectory.enqueueLogSearch` keeps the lookups of disconnected clients, so retries of a slow recovery queue up without a bound.
    [Shown and fixed](../bugs/slow-log-stays-unavailable.md).
 5. `RetainedSession.addResult` drops `pod_rate_limit` results because a takeover restarts the deadline, but keeps anonymous copies and `pod_unavailable`, which the old deadline also causes.
-   A resumed query may be partial, or fail `required`, for that reason alone.
+   A resumed query may be partial, or fail `required`, for that reason alone. **Shown by a test, and [fixed](../bugs/replayed-deadline-results.md).**
 6. A running query on a two-copy ledger probably sends no row for 10 s when the other holder hangs (`setAddEntryTimeout`).
 7. `AdmissionPolicy.hasRoomForTakeover` counts the pending documents of long queries that only wait for the pod limit. Enough of them would refuse takeovers on idle nodes.
    Not run. By reading it takes 70,000 pending documents per core at the initial window, and the refused query [no longer expires](../bugs/refused-takeover-expires.md).

@@ -22,10 +22,10 @@ Not run: overload of admission, abandoned takeovers, slow readers, disk faults u
 1. Seen once: after the last restart, with all nodes ready, 6 repetitions of keys of ended queries got 503 "the query's log is not yet readable". They were not retried.
    Not reproduced. An ended query is cached when its read ends, so a retry finds it; [queued lookups](../bugs/slow-log-stays-unavailable.md) may have added to the wait.
 2. A documented cost: beyond the issuer's rate, accepted queries with new client credentials end without rows instead of getting `busy` (third run).
-3. From reading: `CredentialUpdater.isOutdated` ignores a valid token with an earlier `iat` even if the query's own token has expired, or is from another issuer.
+3. From reading: `CredentialUpdater.isOutdated` ignores a valid token with an earlier `iat` even if the query's own token has expired, or is from another issuer. **Shown by a test, and [fixed](../bugs/expired-token-kept.md)** for the expired token. While that is valid, the query needs no other.
 4. From reading: one pod that answers 401 to every token makes each client request another token per backoff (`RenewingTokenSource.replaceToken`). That uses the issuer's permits,
-   and each new token has a new cache scope.
-5. From reading: a pod whose clock is ahead by more than a token's remaining lifetime has its 403 and 404 listed as `credential_rejected` (`TokenRenewals`), even if it checks no token.
+   and each new token has a new cache scope. **Not a bug, by reading:** the backoff bounds the requests, and all tokens of a client now share its scope.
+5. From reading: a pod whose clock is ahead by more than a token's remaining lifetime has its 403 and 404 listed as `credential_rejected` (`TokenRenewals`), even if it checks no token. **Kept:** such a pod's response equals that of one that refuses an expired token, and `partial` is the safe label.
 6. From reading: `SparqlEndpoint.countBytes` sends nothing during its pass, so `ResponseBudget` may class a forwarded or HTTP/1.0 call for a very large result as slow, and close it.
    [Shown and fixed](../bugs/node-delays-count-against-readers.md).
 7. From reading: `LocalQueries.retainLoggedQuery` keeps no interrupted query. If its log takes over 3 s to read, every status call times out in `QueryRouter.awaitLookup` and queues another read.
