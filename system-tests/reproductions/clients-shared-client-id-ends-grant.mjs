@@ -14,7 +14,7 @@ const cookies = new Map();
 /** Sends a request with the cookies of one browser, and follows no redirect. */
 async function sendRequest(url, body) {
   const response = await fetch(new URL(url, PROVIDER), { redirect: 'manual', method: body ? 'POST' : 'GET', body: body && JSON.stringify(body),
-    headers: { accept: 'application/json', 'content-type': 'application/json', cookie: [...cookies.values()].join('; ') } });
+    headers: { accept: 'application/json', ...(body && { 'content-type': 'application/json' }), cookie: [...cookies.values()].join('; ') } });
   for (const [cookie] of response.headers.getSetCookie().map(field => field.split(';'))) cookies.set(cookie.split('=')[0], cookie);
   return { location: response.headers.get('location'), ...await response.json().catch(() => ({})) };
 }
