@@ -38,4 +38,4 @@ wall clock steps. Runs 2-4 also sent probes: a chain of eight documents that tak
 6. A running query on a two-copy ledger probably sends no row for 10 s when the other holder hangs (`setAddEntryTimeout`).
 7. `AdmissionPolicy.hasRoomForTakeover` counts the pending documents of long queries that only wait for the pod limit. Enough of them would refuse takeovers on idle nodes.
    Not run. By reading it takes 70,000 pending documents per core at the initial window, and the refused query [no longer expires](../bugs/refused-takeover-expires.md).
-8. `BookKeeperLogStore.start` throws if the coordinators lose their majority just after the node has connected, so a starting node exits instead of waiting.
+8. `BookKeeperLogStore.start` throws if the coordinators lose their majority just after the node has connected, so a starting node exits instead of waiting. Shown and [fixed](../bugs/failed-node-start.md).

@@ -27,3 +27,26 @@ Not run: upgrades from f72c94a, TLS, the metrics and alerts, removal of nodes, b
 8. `Node` joins before `openToClients`. A wrong TLS file or an occupied API port then ends a member without `leaveCluster`, at every restart by the supervisor. The shutdown hook is also installed only after the start.
 9. `withStartupPolicy` clears `replacedPolicies`, and so does the loss of all coordinators' data. Nodes that are still configured with an earlier policy then exit at their next start.
 10. On nodes that were started without `--issuer`, removing the last issuer from the policy makes the cluster anonymous, while nodes that were started with one refuse every call.
+
+## Outcomes
+
+| Lead | Outcome |
+| --- | --- |
+| 1 | No longer applies: [the status thread never loads the database](../bugs/coordinator-snapshot-race.md). A `digest mismatch` is still only logged; no cause of one is known |
+| 2 | Shown in a unit test and [fixed](../bugs/voting-reference-too-low.md) |
+| 5 | Shown and [fixed](../bugs/options-of-other-nodes.md) |
+| 6 | By reading, this is [the documented wait](../bugs/restarted-majority-waits.md): it needs a restarted bookie and a missing one in the same unclosed ledger |
+| 7 | Not a bug. In the source of BookKeeper 4.18.2, `Journal.checkpointComplete` ignores a mark below the last stored one, under a lock |
+| 8 | Shown and [fixed](../bugs/failed-node-start.md) |
+| 9 | Intended, and now in the manual. If the earlier values were kept, a stopped cluster could never return to them through its options. The node's message names the remedies |
+| 10 | Shown and [fixed](../bugs/last-issuer-turns-sign-in-off.md) |
+
+## Suspected losses from earlier tests
+
+| Lead | Outcome |
+| --- | --- |
+| An old directory beside a lagging coordinator | Shown in a unit test and [fixed](../bugs/voting-reference-too-low.md) |
+| A full disk plus a crash made an unfinished query unreadable | Not shown in 4 runs that filled one, two or three disks during a query, killed its node and freed the space. Two had exact rows. Two with 40 MB of rows on a heap of 512 MiB resumed, and ended with `memory_limit_exceeded` |
+| Steps of the wall clock | No loss by reading. The log never reads that clock. BookKeeper uses it to name the first journal file of an empty disk, and to time flushes and compactions |
+| A power loss that reverts directory operations | Not tested, for lack of such a file system. BookKeeper relies on the sync of a new file to make its name durable |
+| A restarted bookie misses the one entry of `notifyRestartedBookies` | Open, and only read. An idle ledger would then await its writer's node for a recovery |

@@ -31,7 +31,7 @@ await h.runScenario(async () => {
   let resumeDelayMs;
   while (resumeDelayMs === undefined && performance.now() - pausedAtMs < 60_000) {
     const startMs = performance.now();
-    const response = await h.resumeQuery(other, query.id, 0, { timeoutMs: 25_000, onEvent: () => { resumeDelayMs ??= Math.round(performance.now() - pausedAtMs); } });
+    const response = await h.resumeQuery(other, query.id, 0, { timeoutMs: 25_000, onEvent: event => { if (event.type === 'row') resumeDelayMs ??= Math.round(performance.now() - pausedAtMs); } });
     attempts.push(`${response.status} after ${Math.round(response.events[0]?.timeMs ?? performance.now() - startMs)} ms`);
   }
   console.log(`first event ${resumeDelayMs} ms after the pause; resumes: ${attempts.join(', ')}`);
