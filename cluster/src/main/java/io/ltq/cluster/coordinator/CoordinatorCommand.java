@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
         if (metricsPort != null) {
             CoordinatorMetrics.startServer(config.getAddress().host(), metricsPort);
         }
+        // ZooKeeper exits on its own threads, for which the shutdown hook would wait forever.
+        ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
         Coordinator coordinator = Coordinator.start(config);
         Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "ltq-coordinator-shutdown"));
         LOG.info("Coordinator {} of {} listens on {}", index, ensemble, coordinator.getConnectString());
