@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
+import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.Registration;
 import java.util.Collections;
 import java.util.List;
@@ -20,8 +21,12 @@ import org.apache.bookkeeper.net.BookieId;
  */
 final class OutageDetector {
     private final boolean hasTooFewMembers;
+
+    /** How many more writable bookies a new ledger needs. Until then no node is ready, and so none resumes a query. */
+    private final long writableDeficit;
+
     private final Set<BookieId> runningBookies;
-    private final Supplier<Set<BookieId>> missingDisks;
+    private final Supplier<Map<BookieId, String>> missingDisks;
 
     /** {@code currentDisks} returns the node id of each bookie, running or not, whose disk has not been replaced. */
     OutageDetector(List<Registration> allMembers, int copyCount, Supplier<Map<BookieId, String>> currentDisks) {
@@ -29,14 +34,15 @@ final class OutageDetector {
                 .filter(member -> member.state() != Registration.State.STALLED)
                 .toList();
         hasTooFewMembers = members.size() < LedgerClient.getAckQuorumSize(copyCount);
+        writableDeficit = LedgerClient.getAckQuorumSize(copyCount)
+                - members.stream().filter(Registration::isWritable).count();
         runningBookies = members.stream()
                 .filter(Registration::isRunning)
                 .map(Registration::bookieId)
                 .collect(Collectors.toSet());
         Set<String> memberIds = members.stream().map(Registration::nodeId).collect(Collectors.toSet());
         missingDisks =
-                Suppliers.memoize(() -> Maps.filterValues(currentDisks.get(), nodeId -> !memberIds.contains(nodeId))
-                        .keySet());
+                Suppliers.memoize(() -> Maps.filterValues(currentDisks.get(), nodeId -> !memberIds.contains(nodeId)));
     }
 
     /** A recovery can need every bookie. */
@@ -50,13 +56,25 @@ final class OutageDetector {
     boolean isUnreadable(LedgerMetadata ledger) {
         int requiredCount =
                 LedgerAttributes.isVerified(ledger) ? 1 : ledger.getEnsembleSize() - ledger.getAckQuorumSize() + 1;
-        return hasTooFewMembers || awaitsBookies(ledger, requiredCount);
+        return hasTooFewMembers || awaitsBookies(ledger, requiredCount) || awaitsWritableNodes(ledger);
+    }
+
+    /** Only the ledger's own nodes count. One that has left long ago must not keep full disks from being freed. */
+    private boolean awaitsWritableNodes(LedgerMetadata ledger) {
+        return writableDeficit > 0
+                && missingDisks.get().entrySet().stream()
+                                .filter(disk -> LedgerAttributes.listBookies(ledger)
+                                                .contains(disk.getKey())
+                                        || LedgerOwner.of(ledger).nodeId().equals(disk.getValue()))
+                                .count()
+                        >= writableDeficit;
     }
 
     private boolean awaitsBookies(LedgerMetadata ledger, int requiredCount) {
         return ledger.getAllEnsembles().values().stream()
                 .anyMatch(ensemble ->
                         ensemble.stream().filter(runningBookies::contains).count() < requiredCount
-                                && !Collections.disjoint(ensemble, missingDisks.get()));
+                                && !Collections.disjoint(
+                                        ensemble, missingDisks.get().keySet()));
     }
 }

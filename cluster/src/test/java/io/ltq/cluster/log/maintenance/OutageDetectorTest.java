@@ -2,12 +2,16 @@ package io.ltq.cluster.log.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.log.metadata.LedgerAttributes;
+import io.ltq.cluster.log.metadata.LedgerOwner;
 import io.ltq.cluster.log.metadata.Registration;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +36,38 @@ class OutageDetectorTest {
                 members,
                 3,
                 () -> members.stream().collect(Collectors.toMap(Registration::bookieId, Registration::nodeId)));
+
+        assertThat(detector.hasOutage(ledger)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WRITABLE, a b c, a, true",
+        "WRITABLE, a b, c, true",
+        // Node c has left before the ledger was written, so it may never return.
+        "WRITABLE, a b, a, false",
+        // Only expiry can make two nodes writable.
+        "LOW_SPACE, a b c, c, false"
+    })
+    void awaitsMissingNodeThatWouldCompleteAWriteQuorum(
+            Registration.State stateOfA, String ensembleIds, String writerId, boolean expected) {
+        List<Registration> members = List.of(
+                new Registration("a", 1, "a", "a", 1, stateOfA),
+                new Registration("b", 1, "b", "b", 1, Registration.State.LOW_SPACE));
+        List<BookieId> ensemble =
+                Stream.of(ensembleIds.split(" ")).map(BookieId::parse).toList();
+        LedgerMetadata ledger = LedgerMetadataBuilder.create()
+                .withId(1)
+                .withEnsembleSize(ensemble.size())
+                .withWriteQuorumSize(ensemble.size())
+                .withAckQuorumSize(2)
+                .newEnsembleEntry(0, ensemble)
+                .withCustomMetadata(LedgerAttributes.createAttributes(
+                        LedgerOwner.generateOwner(writerId, 1), Duration.ofMinutes(5)))
+                .build();
+
+        OutageDetector detector = new OutageDetector(
+                members, 3, () -> Stream.of("a", "b", "c").collect(Collectors.toMap(BookieId::parse, id -> id)));
 
         assertThat(detector.hasOutage(ledger)).isEqualTo(expected);
     }
