@@ -12,12 +12,15 @@ each document is required, and the strongest reason decides, whatever the order 
 
 | Outcome | On the path | Extended profile | Preferences file |
 | --- | --- | --- | --- |
-| `failed`, `skipped`, `anonymous_copy` | error | error | error |
-| `denied` | error | error | hint |
-| `not_rdf`, outside `within` | error | hint | hint |
+| `failed`, `anonymous_copy`, any other `skipped` | error | error | error |
+| `denied`, `credential_withheld` | error | error | hint |
+| `not_rdf`, `blocked_address`, outside `within` | error | hint | hint |
 
 A hint stands where no repetition of the query would find a link, and where an error would hit ordinary users: every preferences file is denied to all but its owner.
-For `not_rdf`, this narrows the contract's text. The verifier follows the same table.
+That narrows the contract's text. The verifier follows the same table.
+
+**The first version** failed on `credential_withheld` and `blocked_address`, which last as long as a denial, and gave up on a profile outside `within` although a redirect
+could still reach it. An independent test by a model found both: `answers-required-fails-on-withheld-preferences`, `answers-required-skips-redirect-target`.
 
 **Not chosen.** An error only if the path finds no link elsewhere: users without a block list would get none of their answers, and a second list would still be missed.
 

@@ -3,6 +3,7 @@ package io.ltq.bench.oracle;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
 import io.ltq.bench.oracle.ReachabilityClosure.ProfileScope;
 import java.util.List;
 import java.util.Objects;
@@ -38,11 +39,18 @@ public record TraversalScope(
         ReachabilityClosure walk = walkRequiredPath(documents);
         return entries.stream()
                 .filter(entry -> walk.getReachedUrls().contains(entry.url()))
-                .filter(entry -> entry.reason() != null
-                        || (entry.outcome() == Outcome.NOT_RDF && walk.isTermDocument(entry.url()))
-                        || (entry.outcome() == Outcome.DENIED
-                                && (walk.isTermDocument(entry.url()) || walk.isExtendedProfile(entry.url()))))
+                .filter(entry -> isUnavailable(entry, walk))
                 .toList();
+    }
+
+    private static boolean isUnavailable(ManifestEntry entry, ReachabilityClosure walk) {
+        if (entry.outcome() == Outcome.NOT_RDF || entry.reason() == Reason.BLOCKED_ADDRESS) {
+            return walk.isTermDocument(entry.url());
+        }
+        if (entry.outcome() == Outcome.DENIED || entry.reason() == Reason.CREDENTIAL_WITHHELD) {
+            return walk.isTermDocument(entry.url()) || walk.isExtendedProfile(entry.url());
+        }
+        return entry.reason() != null;
     }
 
     private ReachabilityClosure walkRequiredPath(DocumentGraphs documents) {

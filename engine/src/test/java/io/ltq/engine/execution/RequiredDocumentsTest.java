@@ -229,6 +229,52 @@ class RequiredDocumentsTest {
                 runQuery(createRequest(NAMES).setRequired(":blockList/:next")), "page is unavailable: not_rdf");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "preferences, CREDENTIAL_WITHHELD, true",
+        "preferences, BLOCKED_ADDRESS, true",
+        "home, BLOCKED_ADDRESS, true",
+        "home, CREDENTIAL_WITHHELD, false",
+        "blocks, BLOCKED_ADDRESS, false"
+    })
+    void treatsWithheldCredentialAsDenialAndBlockedAddressAsOutOfScope(String path, Reason reason, boolean isAnswered) {
+        web.putTurtle(
+                "me",
+                "<me> :follows <ann> ; :blockList <blocks> ; " + PREFERENCES_FILE + " <preferences> ; "
+                        + IS_PRIMARY_TOPIC_OF + " <home> .");
+        web.putResponse(path, new FetchResult.Missed(reason, 0));
+
+        QueryHandle query =
+                runQuery(createRequest(NAMES).setReachability(Reachability.ofRule(Reachability.Rule.SOLID)));
+
+        if (isAnswered) {
+            assertThat(query.getRowCount()).isOne();
+            assertThat(Simulation.getEnd(query).hints())
+                    .singleElement()
+                    .asString()
+                    .contains(reason.getWireName());
+        } else {
+            assertUnavailable(query, path + " is unavailable: skipped");
+        }
+    }
+
+    @Test
+    void looksInRedirectTargetThatWasFirstLinkedOutsideWithin() {
+        web.putTurtle("me", "<me> :follows <ann>, <troll> ; " + SEE_ALSO + " <old>, <moved> .");
+        web.putResponse("old", SimulatedWeb.createRedirect("moved"));
+        web.putTurtle("moved", "<me> :blockList <blocks> .");
+        List<String> within = Stream.of("ann", "troll", "blocks", "old")
+                .map(SimulatedWeb.ORIGIN::concat)
+                .toList();
+        QueryRequest.Builder request =
+                createRequest(FEED).setReachability(new Reachability(Reachability.Rule.QUERY, null, within));
+        assertThat(Simulation.getEnd(simulation.runQuery(request)).hints()).isEmpty();
+
+        web.putResponse("blocks", new FetchResult.Missed(Reason.TIMEOUT, 0));
+
+        assertUnavailable(runQuery(request), "blocks is unavailable: failed");
+    }
+
     private static QueryRequest.Builder createRequest(String query) {
         return Simulation.createRequest(query).setRequired(":blockList");
     }

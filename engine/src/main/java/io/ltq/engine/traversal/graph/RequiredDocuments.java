@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.Outcome;
+import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
@@ -15,8 +16,9 @@ import io.ltq.engine.reachability.Vocabulary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -34,8 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequiredDocuments implements LinkExtractor {
     private static final int ENTRY_BYTES = 32;
 
-    /** Stands for a document outside {@code reachability.within}, which the query's table lacks. */
-    private static final DocumentOutcome OUT_OF_SCOPE = new DocumentOutcome.Unread(Outcome.SKIPPED, null, 0, null);
+    private static final String OUT_OF_SCOPE = "it is outside reachability.within";
 
     /** Why a document is required, from the weakest reason to the strongest, which decides. */
     private enum Role {
@@ -55,6 +56,10 @@ public final class RequiredDocuments implements LinkExtractor {
     private final Int2ObjectMap<Document> copiesByIndex = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<Document> unmatchedCopies = new ArrayDeque<>();
     private final Queue<Document> settledDocuments = new ArrayDeque<>();
+
+    /** The copies that the query's table lacks because of {@code within}. A redirect can still add their documents. */
+    private final IntSortedSet outOfScopeIndexes = new IntAVLTreeSet();
+
     private int unsettledCount;
     private @Nullable String hint;
 
@@ -85,7 +90,9 @@ public final class RequiredDocuments implements LinkExtractor {
 
     /** Names the first extended profile or preferences file in which the path could not look, which is no failure. */
     public Optional<String> findHint() {
-        return Optional.ofNullable(hint);
+        return hint != null || outOfScopeIndexes.isEmpty()
+                ? Optional.ofNullable(hint)
+                : Optional.of(formatHint(copies.getDocument(outOfScopeIndexes.firstInt()), OUT_OF_SCOPE));
     }
 
     @Override
@@ -136,7 +143,10 @@ public final class RequiredDocuments implements LinkExtractor {
             document = documents.addLink(NONE, NONE, copy.getUrlTerm(), supplier, NO_VISIT);
         }
         if (document == null) {
-            settleCopy(copy, OUT_OF_SCOPE, IntArrays.EMPTY_ARRAY);
+            if (rolesByCopyIndex.get(copy.getIndex()) == Role.PATH_TERM) {
+                throw createFailure(copy, OUT_OF_SCOPE);
+            }
+            outOfScopeIndexes.add(copy.getIndex());
             return;
         }
         documents.markUnconditional(document);
@@ -151,15 +161,11 @@ public final class RequiredDocuments implements LinkExtractor {
     }
 
     private void copyOutcome(Document document) {
-        settleCopy(
-                copiesByIndex.get(document.getIndex()), requireNonNull(document.getOutcome()), document.copyTriples());
-        unsettledCount--;
-    }
-
-    private void settleCopy(Document copy, DocumentOutcome outcome, int[] triples) {
-        copies.settleDocument(copy, outcome, triples);
+        Document copy = copiesByIndex.get(document.getIndex());
+        copies.settleDocument(copy, requireNonNull(document.getOutcome()), document.copyTriples());
         checkOutcome(copy, rolesByCopyIndex.get(copy.getIndex()));
         extractor.onDocumentSettled(copy);
+        unsettledCount--;
     }
 
     private Role getRole(int profilePredicate) {
@@ -172,6 +178,9 @@ public final class RequiredDocuments implements LinkExtractor {
     }
 
     private void addRole(Document copy, Role role) {
+        if (outOfScopeIndexes.remove(copy.getIndex())) {
+            unmatchedCopies.add(copy);
+        }
         Role knownRole = rolesByCopyIndex.get(copy.getIndex());
         if (knownRole == null || knownRole.compareTo(role) < 0) {
             rolesByCopyIndex.put(copy.getIndex(), role);
@@ -188,28 +197,38 @@ public final class RequiredDocuments implements LinkExtractor {
             addRole(redirectTarget, role);
         } else if (outcome.reason() != null
                 || (outcome instanceof DocumentOutcome.Unread && outcome.kind() != Outcome.ABSENT)) {
-            String url = dictionary.decodeTerm(copy.getUrlTerm()).value();
             if (!isTolerated(outcome, role)) {
-                throw new LtqException(
-                        ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE,
-                        "the required document " + url + " is unavailable: " + describeOutcome(outcome));
+                throw createFailure(copy, describeOutcome(outcome));
             }
             if (hint == null) {
-                hint = "The required path could not look for links in <" + url + ">: " + describeOutcome(outcome) + ".";
+                hint = formatHint(copy, describeOutcome(outcome));
             }
         }
     }
 
     private static boolean isTolerated(DocumentOutcome outcome, Role role) {
-        return outcome.reason() == null
-                && role != Role.PATH_TERM
-                && (outcome.kind() != Outcome.DENIED || role == Role.PREFERENCES_FILE);
+        if (outcome.kind() == Outcome.DENIED || outcome.reason() == Reason.CREDENTIAL_WITHHELD) {
+            return role == Role.PREFERENCES_FILE;
+        }
+        return role != Role.PATH_TERM
+                && (outcome.kind() == Outcome.NOT_RDF || outcome.reason() == Reason.BLOCKED_ADDRESS);
+    }
+
+    private LtqException createFailure(Document copy, String cause) {
+        return new LtqException(
+                ErrorCode.REQUIRED_DOCUMENT_UNAVAILABLE,
+                "the required document " + decodeUrl(copy) + " is unavailable: " + cause);
+    }
+
+    private String formatHint(Document copy, String cause) {
+        return "The required path could not look for links in <" + decodeUrl(copy) + ">: " + cause + ".";
+    }
+
+    private String decodeUrl(Document copy) {
+        return dictionary.decodeTerm(copy.getUrlTerm()).value();
     }
 
     private static String describeOutcome(DocumentOutcome outcome) {
-        if (outcome.equals(OUT_OF_SCOPE)) {
-            return "it is outside reachability.within";
-        }
         StringBuilder text = new StringBuilder(outcome.kind().getWireName());
         if (outcome.reason() != null) {
             text.append(", ").append(outcome.reason().getWireName());
