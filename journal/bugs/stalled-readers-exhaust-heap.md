@@ -16,9 +16,11 @@ by about 9,000 arrays.
   next reader decoded another copy. This was the first guess, but the growth came long after the last reader had started.
 
 **Fix.** Both writers wait for each chunk to reach the socket, so one chunk is unsent. An encoder keeps no buffer between chunks. `JsonAppender`
-references its row and charges it, a long term once for all readers, and an eviction drops the row at once. Such rows close slow readers and
-refuse further queries like any other charge, but close a fast reader only if they exceed the limit by themselves.
+references its row and charges it to a `RowBudget`, a long term once for all readers. Beyond its limit the slowest reader closes, and its row is dropped at once.
 
-**Cost.** A row of over 32 KiB counts with two bytes per character while it is sent, so slow readers of such rows are closed earlier.
+The first attempt charged the rows to `ResponseBudget` itself. One row of 40 KB then cut a download that alone exceeded that budget,
+as an independent test of the fixes, run by a model, showed with `load-wide-row-cuts-download`.
+
+**Cost.** A row of over 32 KiB counts with two bytes per character while it is sent. Such rows may take another eighth of the heap per event loop.
 
 **Tests.** `StalledReaderTest`, `JsonAppenderTest`, `ResponseBudgetTest`.

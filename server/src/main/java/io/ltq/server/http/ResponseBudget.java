@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,36 +18,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Beyond the limit, slow connections close, the largest first. If that does not suffice, a further object is refused, so
  * that no fast reader is cut for a later one. If the excess is no new object, the connection with the most unsent bytes
- * closes. One connection alone is never closed or refused.
- *
- * <p>A row is decoded in mid-response, when it is too late for a refusal. So decoded objects close a fast connection only
- * once they exceed the limit by themselves, and the total is at most twice the limit. Confined to its event loop.
+ * closes. One connection alone is never closed or refused. Decoded rows have a {@link RowBudget} of the same size. Confined to its event loop.
  */
 final class ResponseBudget {
     private static final int ALLOWANCE_BYTES = 4 * ResponsePump.CHUNK_BYTES;
-    private static final long MIN_FAST_BYTES_PER_SECOND = 1 << 20;
+    static final long MIN_FAST_BYTES_PER_SECOND = 1 << 20;
     private static final long MIN_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final class HeldObject {
         final Object object;
         final long byteCount;
-        final boolean isDecoded;
         int holderCount;
 
-        HeldObject(Object object, long byteCount, boolean isDecoded) {
-            this.isDecoded = isDecoded;
+        HeldObject(Object object, long byteCount) {
             this.object = object;
             this.byteCount = byteCount;
-        }
-
-        long getDecodedBytes() {
-            return isDecoded ? byteCount : 0;
         }
     }
 
     private final long maxBytes;
     private final Runnable evictionListener;
     private final LongSupplier nanoClock;
+    private final RowBudget rows;
     private final IdentityHashMap<Object, HeldObject> heldObjects = new IdentityHashMap<>();
 
     /** The connections that hold more than their allowance, oldest first. */
@@ -56,13 +47,11 @@ final class ResponseBudget {
 
     private long usedBytes;
 
-    /** The part of {@code usedBytes} that is in decoded objects. */
-    private long decodedBytes;
-
     ResponseBudget(long maxBytes, Runnable evictionListener, LongSupplier nanoClock) {
         this.maxBytes = maxBytes;
         this.evictionListener = evictionListener;
         this.nanoClock = nanoClock;
+        rows = new RowBudget(maxBytes, nanoClock);
     }
 
     /** {@code sentBytes} returns the running total of the bytes that the client has been sent. */
@@ -88,10 +77,9 @@ final class ResponseBudget {
 
     private void evictConnections() {
         evictSlowConnections();
-        while (isExceeded() && usedBytes - Math.min(decodedBytes, maxBytes) > maxBytes) {
-            ToLongFunction<Connection> size =
-                    decodedBytes > maxBytes ? Connection::getDecodedBytes : Connection::getExcessBytes;
-            Collections.max(largeConnections, Comparator.comparingLong(size)).evictConnection();
+        while (isExceeded()) {
+            Collections.max(largeConnections, Comparator.comparingLong(Connection::getExcessBytes))
+                    .evictConnection();
         }
     }
 
@@ -127,8 +115,11 @@ final class ResponseBudget {
             if (isEvicted || byteCount <= ALLOWANCE_BYTES) {
                 return chargeBytes(byteCount);
             }
-            HeldObject held = holdObject(object, byteCount, false);
-            boolean isNew = held.holderCount == 1;
+            HeldObject held = heldObjects.computeIfAbsent(object, key -> new HeldObject(key, byteCount));
+            boolean isNew = held.holderCount++ == 0;
+            usedBytes += isNew ? held.byteCount : 0;
+            objects.add(held);
+            updateMembership();
             evictSlowConnections();
             if (isNew && isExceeded()) {
                 releaseObject(held);
@@ -141,8 +132,8 @@ final class ResponseBudget {
         /**
          * Charges the objects of the one row that this connection is sending, and returns the action that releases them.
          *
-         * @param discardAction drops the row at an eviction. The close event comes only after the loop has served all
-         *     ready connections, each of which may decode another row
+         * @param discardAction drops and releases the row at an eviction. The close event comes only after the loop has
+         *     served all ready connections, each of which may decode another row
          */
         Runnable chargeDecodedObjects(Map<Object, Long> bytesByObject, Runnable discardAction) {
             if (isEvicted) {
@@ -150,28 +141,13 @@ final class ResponseBudget {
                 return () -> {};
             }
             rowDiscardAction = discardAction;
-            List<HeldObject> charged = new ArrayList<>();
-            bytesByObject.forEach((object, byteCount) -> charged.add(holdObject(object, byteCount, true)));
-            evictConnections();
-            return () -> charged.forEach(this::releaseObject);
-        }
-
-        private HeldObject holdObject(Object object, long byteCount, boolean isDecoded) {
-            HeldObject held = heldObjects.computeIfAbsent(object, key -> new HeldObject(key, byteCount, isDecoded));
-            if (held.holderCount++ == 0) {
-                usedBytes += held.byteCount;
-                decodedBytes += held.getDecodedBytes();
-            }
-            objects.add(held);
-            updateMembership();
-            return held;
+            return rows.chargeRow(bytesByObject, sentBytes, this::evictConnection);
         }
 
         private void releaseObject(HeldObject held) {
             if (objects.remove(held) && --held.holderCount == 0) {
                 heldObjects.remove(held.object);
                 usedBytes -= held.byteCount;
-                decodedBytes -= held.getDecodedBytes();
             }
             updateMembership();
         }
@@ -227,10 +203,6 @@ final class ResponseBudget {
         private long getHeldBytes() {
             return getExcessBytes()
                     + objects.stream().mapToLong(held -> held.byteCount).sum();
-        }
-
-        private long getDecodedBytes() {
-            return objects.stream().mapToLong(HeldObject::getDecodedBytes).sum();
         }
 
         private long getExcessBytes() {

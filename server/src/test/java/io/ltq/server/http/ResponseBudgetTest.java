@@ -74,8 +74,8 @@ class ResponseBudgetTest {
             connection.chargeDecodedObjects(Map.of(new Object(), 10 * MIB), discardCount::incrementAndGet);
         }
 
-        assertThat(closedNames).hasSize(1_000 - 19);
-        assertThat(discardCount).hasValue(1_000 - 19);
+        assertThat(closedNames).hasSize(1_000 - 10);
+        assertThat(discardCount).hasValue(1_000 - 10);
     }
 
     @Test
@@ -110,19 +110,26 @@ class ResponseBudgetTest {
     }
 
     @Test
-    void closesOnlySlowReaderForDecodedRowAndRefusesNextQuery() {
-        ResponseBudget.Connection connection = openConnection("fast", 10 * MIB);
-        connection.tryChargeObject(new Object(), 45 * MIB);
-        openConnection("other fast", 10 * MIB).tryChargeObject(new Object(), 45 * MIB);
-        openConnection("slow", 0).tryChargeObject(new Object(), 5 * MIB);
+    void closesSlowestReaderOfDecodedRows() {
+        openConnection("fast", 10 * MIB).chargeDecodedObjects(Map.of(new Object(), 50 * MIB), () -> {});
+        openConnection("slow", MIB / 16).chargeDecodedObjects(Map.of(new Object(), 30 * MIB), () -> {});
         nowSeconds += 2;
 
-        Runnable release = connection.chargeDecodedObjects(Map.of(new Object(), 80 * MIB), () -> {});
+        openConnection("new", 0).chargeDecodedObjects(Map.of(new Object(), 40 * MIB), () -> {});
 
-        assertThat(openConnection("new", 0).tryChargeObject(new Object(), MIB)).isNull();
-        release.run();
-        assertThat(openConnection("new", 0).tryChargeObject(new Object(), MIB)).isNotNull();
         assertThat(closedNames).containsExactly("slow");
+    }
+
+    @Test
+    void servesLoneLargeResultBesideDecodedRows() {
+        openConnection("earlier row", 0).chargeDecodedObjects(Map.of(new Object(), MIB), () -> {});
+        assertThat(openConnection("download", MIB / 16).tryChargeObject(new Object(), 150 * MIB))
+                .isNotNull();
+        nowSeconds += 2;
+
+        openConnection("later row", 0).chargeDecodedObjects(Map.of(new Object(), MIB), () -> {});
+
+        assertThat(closedNames).isEmpty();
     }
 
     private ResponseBudget.Connection openConnection(String name, long bytesPerSecond) {
