@@ -14,6 +14,7 @@ import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.ConnectorRouteMonitor;
 import io.ltq.fetch.http.DnsHostResolver;
 import io.ltq.fetch.http.HostResolver;
+import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.Requester;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -125,6 +126,13 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
 
     public SharedPauses getSharedPauses() {
         return sharedPauses;
+    }
+
+    /** Returns whether the policy forbids {@code url} whatever its address is. */
+    public boolean isBlocked(String url) {
+        DocumentUrl parsed = DocumentUrl.parse(url);
+        return parsed == null
+                || router.getLocator().getRules(parsed.getOrigin()).blocked();
     }
 
     public long getCount(FetchCounter counter) {

@@ -93,7 +93,12 @@ final class ApiLayer {
                 config.auth(),
                 new Authenticator.ClusterServices(
                         () -> membership.getPolicy().issuers(),
-                        new PodLookups(engineLayer.engine, engineLayer.fetcher, workers, time),
+                        new PodLookups(
+                                engineLayer.engine,
+                                engineLayer.fetcher,
+                                engineLayer.podFetcher::isBlocked,
+                                workers,
+                                time),
                         new ProofRegistry(keys)::spendProof),
                 workers,
                 time);

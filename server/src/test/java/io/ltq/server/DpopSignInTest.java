@@ -213,6 +213,17 @@ class DpopSignInTest {
         submitQuery(node, ownToken, createProof()).assertProblem(ErrorCode.INVALID_TOKEN, "--issuer");
     }
 
+    @Test
+    void loadsTheKeysOfAListedIssuerThroughTheFetcherIfItMayBeAPod() {
+        cluster.trustedIssuers = List.of(OWN_ISSUER);
+
+        Reply reply = node.client()
+                .withToken(cluster.issuer.signClaims(claims -> claims.issuer(OWN_ISSUER)))
+                .runQuery(selectValues("3"));
+
+        assertThat(reply.status()).isEqualTo(201);
+    }
+
     private void publishProfile(String issuer) {
         cluster.pods.documents.put("profile", """
                 PREFIX solid: <http://www.w3.org/ns/solid/terms#>

@@ -139,7 +139,12 @@ final class TestCluster implements AutoCloseable {
                     new AuthConfig(trustedIssuers, List.of(), true, List.of(), null, List.of(PUBLIC_URL, self.url())),
                     new Authenticator.ClusterServices(
                             () -> trustedIssuers,
-                            new PodLookups(engine, pods, task -> authWorkers.execute(task), TimeSource.SYSTEM),
+                            new PodLookups(
+                                    engine,
+                                    pods,
+                                    url -> !url.startsWith(FakePods.ORIGIN),
+                                    task -> authWorkers.execute(task),
+                                    TimeSource.SYSTEM),
                             proofs::spendProof),
                     Runnable::run,
                     authClock);

@@ -30,9 +30,13 @@ public enum Representation {
      * The response of a token endpoint to a POST of client credentials (RFC 6749, section 4.4). The session's credential is
      * of the type {@code dpop}: its token is the value for Basic authentication, and the issued token is bound to its key.
      */
-    TOKEN_GRANT("#grant", "application/json");
+    TOKEN_GRANT("#grant", "application/json"),
 
-    private static final List<Representation> QUALIFIED = List.of(JSON_LD_CONTEXT, ANY, ISSUER_METADATA, TOKEN_GRANT);
+    /** As {@link #ISSUER_METADATA}, for an issuer that the operator has listed. No user chooses its URL. */
+    LISTED_ISSUER_METADATA("#listed-issuer", "application/json,*/*;q=0.1");
+
+    private static final List<Representation> QUALIFIED =
+            List.of(JSON_LD_CONTEXT, ANY, ISSUER_METADATA, TOKEN_GRANT, LISTED_ISSUER_METADATA);
 
     private final String fragment;
     private final String acceptHeader;
@@ -53,7 +57,7 @@ public enum Representation {
     }
 
     public boolean isIssuerResponse() {
-        return this == ISSUER_METADATA || this == TOKEN_GRANT;
+        return this == ISSUER_METADATA || this == TOKEN_GRANT || this == LISTED_ISSUER_METADATA;
     }
 
     /** Returns the URL that requests this representation of {@code url}, which has no fragment. */

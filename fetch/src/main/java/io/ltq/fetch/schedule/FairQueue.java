@@ -135,6 +135,10 @@ final class FairQueue {
         return peekShared() == null && !hasUserRequests();
     }
 
+    boolean hasSharedRequests() {
+        return peekShared() != null;
+    }
+
     /** Returns an upper bound, which is exact after {@link #listRequests}. */
     int countUsers() {
         return (int) lanes.stream().map(lane -> lane.user).distinct().count();

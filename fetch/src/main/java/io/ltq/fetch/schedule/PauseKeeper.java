@@ -2,21 +2,28 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.pod.DocumentUrl;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Obeys a pod's request to pause. A 429 to a request with a credential pauses that credential; any other pause applies to
- * the whole pod.
+ * the whole pod. Where the storage root is unknown, the URL's top-level directory stands for the pod. The rest of the origin
+ * pauses briefly, and longer with each directory that refuses, since the whole server may be meant.
  *
  * <p>Invariant: no paused request is in the pod's queue. Its waiters are held outside until the pause ends, or skipped at
  * once if their query cannot wait so long. Confined to the scheduler's event loop.
  */
 final class PauseKeeper {
+    /** The longest pause that one response imposes on other directories, or on all users of an issuer. */
+    static final long BYSTANDER_PAUSE_NANOS = SECONDS.toNanos(5);
+
     private final RunningClock clock;
     private final TimingWheel wheel;
     private final WaiterOutcomes outcomes;
@@ -32,64 +39,106 @@ final class PauseKeeper {
     /** Starts the pause that the response of {@code pod} to {@code request} asks for. */
     void startPause(Pod pod, PodRequest request, Reason reason, long durationNanos) {
         boolean pausesCredential = reason == Reason.POD_RATE_LIMIT && !request.scope.isAnonymous();
-        applyPause(
-                pod, pausesCredential ? request.scope : CredentialScope.ANONYMOUS, request.user, reason, durationNanos);
-        if (pausesCredential) {
-            sharePause(pod, request.scope, request.user);
+        CredentialScope scope = pausesCredential ? request.scope : CredentialScope.ANONYMOUS;
+        PodPauses pauses = getOrCreatePauses(pod);
+        String directoryKey = findDirectoryKey(pod, request.url);
+        long podNanos = durationNanos;
+        if (directoryKey != null) {
+            PodPauses directory = pauses.getOrCreateDirectoryPauses(directoryKey);
+            addPause(directory, scope, request.user, reason, durationNanos);
+            sharePauses(directory, directoryKey, false, scope, request.user);
+            podNanos = Math.min(durationNanos, pauses.countPausedDirectories() * BYSTANDER_PAUSE_NANOS);
         }
-        sharePause(pod, CredentialScope.ANONYMOUS, request.user);
+        addPause(pauses, scope, request.user, reason, podNanos);
+        sharePauses(pauses, pod.key, !pod.location.matchedPattern() && pod.undiscovered == null, scope, request.user);
+        if (request.isForIssuer() && !pausesCredential) {
+            pauses.pauseIssuer(clock.getNanos() + Math.min(durationNanos, BYSTANDER_PAUSE_NANOS));
+        }
+        withdrawPausedRequests(pod);
     }
 
     /** Applies the pauses that concern {@code waiter} and that {@code pod} has asked of a former owner. */
     void adoptSharedPauses(Pod pod, Waiter waiter) {
-        if (!sharedPauses.isEmpty() && !isPaused(pod, waiter.scope)) {
-            adoptSharedPause(pod, CredentialScope.ANONYMOUS, waiter.requester.context.user());
-            if (!waiter.scope.isAnonymous()) {
-                adoptSharedPause(pod, waiter.scope, waiter.requester.context.user());
-            }
+        if (sharedPauses.isEmpty() || isPaused(pod, waiter.scope, waiter.url)) {
+            return;
+        }
+        adoptSharedPauses(pod, waiter, null);
+        String directoryKey = findDirectoryKey(pod, waiter.url);
+        if (directoryKey != null) {
+            adoptSharedPauses(pod, waiter, directoryKey);
         }
     }
 
-    private void adoptSharedPause(Pod pod, CredentialScope scope, String user) {
-        SharedPauses.Pause pause = sharedPauses.findPause(createTarget(pod, scope, user));
+    /** A null {@code directoryKey} stands for the pod itself. */
+    private void adoptSharedPauses(Pod pod, Waiter waiter, @Nullable String directoryKey) {
+        adoptSharedPause(pod, directoryKey, CredentialScope.ANONYMOUS, waiter.requester.context.user());
+        if (!waiter.scope.isAnonymous()) {
+            adoptSharedPause(pod, directoryKey, waiter.scope, waiter.requester.context.user());
+        }
+    }
+
+    private void adoptSharedPause(Pod pod, @Nullable String directoryKey, CredentialScope scope, String user) {
+        SharedPauses.Pause pause =
+                sharedPauses.findPause(createTarget(directoryKey == null ? pod.key : directoryKey, scope, user));
         if (pause != null) {
-            applyPause(pod, scope, user, pause.reason(), pause.remainingNanos());
+            PodPauses pauses = getOrCreatePauses(pod);
+            addPause(
+                    directoryKey == null ? pauses : pauses.getOrCreateDirectoryPauses(directoryKey),
+                    scope,
+                    user,
+                    pause.reason(),
+                    pause.remainingNanos());
+            withdrawPausedRequests(pod);
         }
     }
 
-    /** A short pause has ended before its pod can change its owner. */
-    private void sharePause(Pod pod, CredentialScope scope, String user) {
-        PodPauses pauses = requireNonNull(pod.pauses);
-        long remainingNanos = pauses.getEndNanos(scope) - clock.getNanos();
+    /** Shares the pause of {@code scope}, and that of all scopes, which it may have caused. */
+    private void sharePauses(PodPauses pauses, String key, boolean isStorageRoot, CredentialScope scope, String user) {
+        // A short pause has ended before its pod can change its owner.
+        long remainingNanos = pauses.getOwnEndNanos(scope) - clock.getNanos();
         if (remainingNanos > SendAuthority.WINDOW_NANOS) {
-            boolean isStorageRoot = !pod.location.matchedPattern() && pod.undiscovered == null;
             sharedPauses.addOwnPause(new SharedPauses.Pause(
-                    createTarget(pod, scope, user), pauses.getReason(scope), isStorageRoot, remainingNanos));
+                    createTarget(key, scope, user), pauses.getOwnReason(scope), isStorageRoot, remainingNanos));
+        }
+        if (!scope.isAnonymous()) {
+            sharePauses(pauses, key, isStorageRoot, CredentialScope.ANONYMOUS, user);
         }
     }
 
-    private static SharedPauses.Target createTarget(Pod pod, CredentialScope scope, String user) {
+    private static SharedPauses.Target createTarget(String key, CredentialScope scope, String user) {
         return scope.isAnonymous()
-                ? SharedPauses.Target.ofPod(pod.key)
-                : new SharedPauses.Target(pod.key, user, scope.hashCode());
+                ? SharedPauses.Target.ofPod(key)
+                : new SharedPauses.Target(key, user, scope.hashCode());
     }
 
-    /** The anonymous {@code scope} stands for the whole pod. */
-    private void applyPause(Pod pod, CredentialScope scope, String user, Reason reason, long durationNanos) {
-        PodPauses pauses = requireNonNullElseGet(pod.pauses, PodPauses::new);
-        pod.pauses = pauses;
+    private static @Nullable String findDirectoryKey(Pod pod, DocumentUrl url) {
+        return pod.undiscovered == null || pod.location.matchedPattern()
+                ? null
+                : StorageDiscovery.findDirectoryKey(url);
+    }
+
+    private static PodPauses getOrCreatePauses(Pod pod) {
+        pod.pauses = requireNonNullElseGet(pod.pauses, PodPauses::new);
+        return pod.pauses;
+    }
+
+    /** The anonymous {@code scope} stands for all scopes. */
+    private void addPause(PodPauses pauses, CredentialScope scope, String user, Reason reason, long durationNanos) {
         long endNanos = clock.getNanos() + durationNanos;
         if (scope.isAnonymous()) {
             pauses.pausePod(endNanos, reason);
         } else {
             pauses.pauseCredential(scope, user, endNanos);
         }
+    }
+
+    private void withdrawPausedRequests(Pod pod) {
         for (PodRequest queued : pod.listQueuedRequests()) {
-            if (isPaused(pod, queued.scope)) {
+            if (isPaused(pod, queued.scope, queued.url)) {
                 queued.endRequest(outcomes::resubmitWaiter);
             }
         }
-        wheel.schedulePod(pod, pauses.getNextEndNanos(clock.getNanos()));
+        wheel.schedulePod(pod, requireNonNull(pod.pauses).getNextEndNanos(clock.getNanos()));
     }
 
     /** Applies the pauses of an origin to a new pod that was discovered in it. */
@@ -97,18 +146,19 @@ final class PauseKeeper {
         pod.pauses = originPod.pauses == null ? null : originPod.pauses.copyPauses();
     }
 
-    boolean isPaused(Pod pod, CredentialScope scope) {
-        return pod.pauses != null && clock.getNanos() < pod.pauses.getEndNanos(scope);
+    boolean isPaused(Pod pod, CredentialScope scope, DocumentUrl url) {
+        return pod.pauses != null && clock.getNanos() < pod.pauses.getEndNanos(scope, url);
     }
 
     /** Holds or skips a waiter whose scope {@link #isPaused}. */
     void holdWaiter(Pod pod, Waiter waiter) {
         PodPauses pauses = requireNonNull(pod.pauses);
-        if (waiter.canWait(pauses.getEndNanos(waiter.scope) - clock.getNanos(), clock.getMonotonicNanos())) {
+        if (waiter.canWait(
+                pauses.getEndNanos(waiter.scope, waiter.url) - clock.getNanos(), clock.getMonotonicNanos())) {
             pauses.holdWaiter(waiter);
-            wheel.schedulePod(pod, pauses.getEndNanos(waiter.scope));
+            wheel.schedulePod(pod, pauses.getEndNanos(waiter.scope, waiter.url));
         } else {
-            outcomes.skipWaiter(waiter, pauses.getReason(waiter.scope));
+            outcomes.skipWaiter(waiter, pauses.getReason(waiter.scope, waiter.url));
         }
     }
 

@@ -44,6 +44,11 @@ final class PermitLimiter {
         return getUsableCount(grant, nowNanos) - reservedCount;
     }
 
+    /** Returns how many requests in transit leave no permit to reserve. */
+    int getMaxInTransitCount(PermitGrant grant) {
+        return scaleCount(Math.min(grant.permitCount(), grant.maxInTransitCount()));
+    }
+
     /** Reserves a permit that {@link #getFreeCount} reported. */
     void reservePermit() {
         reservedCount++;

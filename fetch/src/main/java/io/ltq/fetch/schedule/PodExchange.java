@@ -27,6 +27,7 @@ final class PodExchange implements Exchange {
     long startNanos;
 
     long sentAtMillis;
+    boolean arrivalBounded;
     long latestArrivalNanos;
     UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
 

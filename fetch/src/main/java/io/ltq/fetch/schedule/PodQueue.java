@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -12,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests that wait for a pod's permits. Background requests come last, those of the oldest query first, until
  * they are promoted to the {@link FairQueue} of all others. A request that ended or was promoted is dropped when it is
- * next seen. Times are on the running clock. Confined to the pod's event loop.
+ * next seen.
+ *
+ * <p>Requests to an issuer have a {@link FairQueue} of their own, which gets every second turn, and the first one after a gap. Those
+ * to a listed issuer are its shared requests, so no user's requests can delay them by more than three turns.
+ *
+ * <p>Times are on the running clock. Confined to the pod's event loop.
  */
 final class PodQueue {
     private record BackgroundEntry(PodRequest request, long promotionNanos) implements Comparable<BackgroundEntry> {
@@ -38,6 +44,11 @@ final class PodQueue {
     /** Created on first use, because most queues hold only background requests. */
     private @Nullable FairQueue foreground;
 
+    private @Nullable FairQueue issuerQueue;
+
+    /** Until when the next turn belongs to the documents. */
+    private long documentTurnEndNanos;
+
     PodQueue(Pod pod) {
         foreground = pod.fairQueue;
     }
@@ -56,6 +67,11 @@ final class PodQueue {
     /** Adds a request that has been due since {@code dueNanos}, possibly at another owner. */
     void addForegroundRequest(PodRequest request, long dueNanos, long nowNanos) {
         request.background = false;
+        if (request.isForIssuer()) {
+            issuerQueue = issuerQueue == null ? new FairQueue() : issuerQueue;
+            issuerQueue.addRequest(request, dueNanos, nowNanos);
+            return;
+        }
         if (foreground == null) {
             foreground = new FairQueue();
             request.pod.fairQueue = foreground;
@@ -86,12 +102,21 @@ final class PodQueue {
     }
 
     boolean hasForegroundRequests() {
-        return foreground != null && !foreground.isEmpty();
+        return hasIssuerRequests() || hasForegroundDocuments();
+    }
+
+    boolean hasIssuerRequests() {
+        return issuerQueue != null && !issuerQueue.isEmpty();
+    }
+
+    boolean hasListedIssuerRequests() {
+        return issuerQueue != null && issuerQueue.hasSharedRequests();
     }
 
     /** Returns an upper bound on the users with foreground requests, which is exact after {@link #listRequests}. */
     int countUsers() {
-        return foreground == null ? 0 : foreground.countUsers();
+        return Math.max(
+                foreground == null ? 0 : foreground.countUsers(), issuerQueue == null ? 0 : issuerQueue.countUsers());
     }
 
     int countRecentUsers() {
@@ -100,12 +125,14 @@ final class PodQueue {
 
     /** Returns an upper bound on the number of requests. */
     int estimateLength() {
-        return background.size() + (foreground == null ? 0 : foreground.estimateLength());
+        return background.size()
+                + (foreground == null ? 0 : foreground.estimateLength())
+                + (issuerQueue == null ? 0 : issuerQueue.estimateLength());
     }
 
     boolean isNextPaced() {
         if (hasForegroundRequests()) {
-            return requireNonNull(foreground).isNextPaced();
+            return !hasIssuerRequests() && requireNonNull(foreground).isNextPaced();
         }
         BackgroundEntry next = peekBackground();
         return next != null && next.request().paced;
@@ -118,7 +145,12 @@ final class PodQueue {
 
     /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
     PodRequest removeNext(long nowNanos) {
-        return hasForegroundRequests()
+        if (hasIssuerRequests() && (nowNanos >= documentTurnEndNanos || !hasForegroundDocuments())) {
+            documentTurnEndNanos = nowNanos + SendAuthority.WINDOW_NANOS / 2;
+            return requireNonNull(issuerQueue).removeNext(nowNanos);
+        }
+        documentTurnEndNanos = nowNanos;
+        return hasForegroundDocuments()
                 ? requireNonNull(foreground).removeNext(nowNanos)
                 : background.remove().request();
     }
@@ -128,7 +160,7 @@ final class PodQueue {
         List<PodRequest> requests = foreground == null ? new ArrayList<>() : foreground.listRequests();
         background.removeIf(BackgroundEntry::isObsolete);
         background.forEach(entry -> requests.add(entry.request()));
-        return requests;
+        return issuerQueue == null ? requests : interleaveRequests(issuerQueue.listRequests(), requests);
     }
 
     void prefetchNext(Prefetcher prefetcher) {
@@ -137,6 +169,23 @@ final class PodQueue {
             prefetcher.consumeValue(next.request().url.text().length());
             next.request().prefetchWaiter(prefetcher);
         }
+    }
+
+    private static List<PodRequest> interleaveRequests(List<PodRequest> first, List<PodRequest> second) {
+        List<PodRequest> requests = new ArrayList<>();
+        for (int index = 0; index < Math.max(first.size(), second.size()); index++) {
+            if (index < first.size()) {
+                requests.add(first.get(index));
+            }
+            if (index < second.size()) {
+                requests.add(second.get(index));
+            }
+        }
+        return requests;
+    }
+
+    private boolean hasForegroundDocuments() {
+        return foreground != null && !foreground.isEmpty();
     }
 
     private @Nullable BackgroundEntry peekBackground() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
@@ -192,6 +193,14 @@ final class PodRequest {
     Waiter findSoleWaiter() {
         boolean isSoleRequest = equals(pod.findFirstRequest(url)) && pod.findNextRequest(this) == null;
         return isSoleRequest && firstWaiter != null && firstWaiter.next == null ? firstWaiter : null;
+    }
+
+    boolean isForIssuer() {
+        return url.representation().isIssuerResponse();
+    }
+
+    boolean isForListedIssuer() {
+        return url.representation() == Representation.LISTED_ISSUER_METADATA;
     }
 
     boolean hasWaiters() {

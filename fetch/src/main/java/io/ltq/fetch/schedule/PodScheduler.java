@@ -187,7 +187,7 @@ public final class PodScheduler {
             return;
         }
         pauses.adoptSharedPauses(pod, waiter);
-        if (pauses.isPaused(pod, waiter.scope)) {
+        if (pauses.isPaused(pod, waiter.scope, waiter.url)) {
             pauses.holdWaiter(pod, waiter);
         } else if (coalescer.prefersAnonymous(pod, waiter)) {
             attachWaiter(pod, waiter, null);

@@ -41,10 +41,13 @@ final class PodSilence {
 
     /**
      * Returns whether {@code waiter} is expected to fail too. The pod may have recovered, and a whole query can depend on an
-     * urgent request, so that needs a failure that followed the query's acceptance. See journal/unavailable-pods.md.
+     * urgent request, so that needs a failure that followed the query's acceptance. Documents that time out say nothing
+     * about an issuer. See journal/unavailable-pods.md.
      */
     boolean appliesTo(Waiter waiter) {
         return waiter.getTimeoutNanos() <= silenceNanos
+                && (timedOutAtNanos == WHOLE_SERVER
+                        || !waiter.url.representation().isIssuerResponse())
                 && (!waiter.isUrgent() || failingAtNanos - waiter.requester.context.acceptedAtNanos() >= 0);
     }
 

@@ -131,7 +131,9 @@ final class RequestCoalescer {
                 && stored.findValidator() != null;
         PodRequest request = new PodRequest(pod, waiter, token, revalidates ? stored : null);
         request.replacesStored = stored != null;
-        if (token == null) {
+        if (request.isForIssuer()) {
+            request.shared = request.isForListedIssuer();
+        } else if (token == null) {
             classifyAnonymousRequest(request);
         }
         request.addWaiter(waiter);

@@ -68,7 +68,7 @@ final class RequestDispatcher {
         } else {
             queue.addForegroundRequest(request, waiter.isBackground() ? promotionNanos : nowNanos, nowNanos);
         }
-        if (request.shared) {
+        if (request.shared && !request.isForIssuer()) {
             queue.recordSharedWaiter(pod, waiter, nowNanos);
         }
         if (isNewQueue) {
@@ -82,9 +82,12 @@ final class RequestDispatcher {
     void requeueRequest(PodRequest request, Waiter waiter) {
         PodQueue queue = requireNonNull(request.pod.queue);
         waiter.setFaultDelayed(queue.faultDelayed, clock.getMonotonicNanos());
-        boolean becomesShared = !request.shared && request.scope.isAnonymous() && !waiter.hasUser(request.user);
+        boolean becomesShared = !request.shared
+                && !request.isForIssuer()
+                && request.scope.isAnonymous()
+                && !waiter.hasUser(request.user);
         request.shared |= becomesShared;
-        if (request.shared) {
+        if (request.shared && !request.isForIssuer()) {
             queue.recordSharedWaiter(request.pod, waiter, clock.getNanos());
         }
         if (request.background && !waiter.isBackground()) {
@@ -111,12 +114,17 @@ final class RequestDispatcher {
         PermitGrant grant = getGrant(pod);
         int permitCount = grant.permitCount();
         // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
-        boolean awaitsResponse = queue.faultDelayed && StragglerMonitor.mayBecomeUnavailable(pod);
+        boolean awaitsResponse =
+                queue.faultDelayed && !queue.hasIssuerRequests() && StragglerMonitor.mayBecomeUnavailable(pod);
         if (queue.faultDelayed && permitCount > 0) {
             shedder.skipIfUnavailable(pod);
         }
         long dueNanos = queue.promoteDueRequests(nowNanos);
         dueNanos = Math.min(dueNanos, sendQueuedRequests(pod, queue, awaitsResponse ? PermitGrant.NONE : grant));
+        if (queue.hasIssuerRequests() && permitCount > 0) {
+            dueNanos = Math.min(
+                    dueNanos, handlers.stragglers().preemptExchange(pod, grant, queue.hasListedIssuerRequests()));
+        }
         setFaultDelayed(queue, awaitsResponse || isChangingOwner(grant));
         if (!queue.faultDelayed) {
             shedder.skipIfUnavailable(pod);

@@ -27,9 +27,6 @@ final class RetryPolicy {
     private static final int UNAUTHORIZED = 401;
     private static final int SERVICE_UNAVAILABLE = 503;
 
-    /** An issuer's pause locks all its users out, so one 503 must not cause a long one. */
-    private static final long MAX_ISSUER_PAUSE_NANOS = SECONDS.toNanos(5);
-
     private static final Set<Failure.Kind> NETWORK_FAILURES = EnumSet.of(
             Failure.Kind.UNREACHABLE, Failure.Kind.PATH_FAILED, Failure.Kind.INTERRUPTED, Failure.Kind.REFUSED);
 
@@ -70,11 +67,12 @@ final class RetryPolicy {
             retryAfterRefusal(request, status);
             return true;
         }
-        if (status == TOO_MANY_REQUESTS
-                || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null)) {
-            long requestedNanos = status == SERVICE_UNAVAILABLE
-                            && request.url.representation().isIssuerResponse()
-                    ? Math.min(getRetryAfterNanos(head), MAX_ISSUER_PAUSE_NANOS)
+        boolean asksForPause = status == TOO_MANY_REQUESTS
+                || (status == SERVICE_UNAVAILABLE && head.getField(ResponseHead.Field.RETRY_AFTER) != null);
+        // A token without a valid signature causes a request to a listed issuer, and must not pause its pod.
+        if (asksForPause && !request.isForListedIssuer()) {
+            long requestedNanos = status == SERVICE_UNAVAILABLE && request.isForIssuer()
+                    ? Math.min(getRetryAfterNanos(head), PauseKeeper.BYSTANDER_PAUSE_NANOS)
                     : getRetryAfterNanos(head);
             pauses.startPause(
                     pod,

@@ -217,6 +217,12 @@ final class StorageDiscovery {
         return true;
     }
 
+    /** Returns the key of the top-level directory of {@code url}, or null if it has none. */
+    static @Nullable String findDirectoryKey(DocumentUrl url) {
+        List<String> keys = listPrefixKeys(url);
+        return keys.isEmpty() ? null : keys.get(keys.size() - 1);
+    }
+
     /** Returns the pod keys under which {@code url} can lie, longest first. */
     private static List<String> listPrefixKeys(DocumentUrl url) {
         String form = PodLocator.toIdentityForm(url).toLowerCase(Locale.ROOT) + "/";

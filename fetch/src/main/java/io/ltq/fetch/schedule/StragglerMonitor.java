@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
 
@@ -7,10 +8,13 @@ import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.Exchange;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -80,6 +84,31 @@ final class StragglerMonitor {
                 checkExchange(exchange, exchange.handle, hedgeSender);
             }
         }
+    }
+
+    /**
+     * Frees a permit for an issuer's request if late requests hold all of {@code grant}, which a query can make last for its
+     * whole fetch timeout. The newest of them is cancelled and sent again later. Returns when to call this again.
+     */
+    long preemptExchange(Pod pod, PermitGrant grant, boolean isForListedIssuer) {
+        List<PodExchange> inTransit = pod.listExchanges().stream()
+                .filter(exchange -> !exchange.arrivalBounded)
+                .toList();
+        PodExchange newest = inTransit.stream()
+                .filter(exchange ->
+                        isForListedIssuer ? !exchange.request.isForListedIssuer() : !exchange.request.isForIssuer())
+                .max(Comparator.comparingLong(exchange -> exchange.startNanos))
+                .orElse(null);
+        if (newest == null || inTransit.size() < pod.limiter.getMaxInTransitCount(grant)) {
+            return Long.MAX_VALUE;
+        }
+        long ageNanos = clock.getNanos() - newest.startNanos;
+        if (ageNanos < LATE_NANOS) {
+            return newest.startNanos + LATE_NANOS;
+        }
+        recordPoolDelay(newest, ageNanos);
+        cancelExchange(newest, requireNonNull(newest.handle), outcomes::resubmitWaiter);
+        return clock.getNanos();
     }
 
     /** Ends the waiters whose fetch timeout has passed while connecting for {@code request} hung for {@code silenceNanos}. */

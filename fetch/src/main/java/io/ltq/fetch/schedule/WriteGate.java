@@ -58,7 +58,7 @@ final class WriteGate {
         PermitGrant grant = permits.getGrant(request.location);
         boolean permitted = request.locator.equals(host.getLocator())
                 && request.isNeeded()
-                && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope))
+                && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope, request.url))
                 && !discovery.belongsToOtherPod(request)
                 && pod.limiter.tryUseReservation(grant, nowNanos);
         if (!permitted) {
@@ -91,6 +91,7 @@ final class WriteGate {
     void recordArrival(PodExchange exchange, long delayNanos) {
         Pod pod = exchange.request.pod;
         long arrivalNanos = clock.updateTime() + delayNanos;
+        exchange.arrivalBounded = true;
         exchange.latestArrivalNanos = arrivalNanos;
         pod.limiter.recordArrival(arrivalNanos);
         if (pod.queue != null) {

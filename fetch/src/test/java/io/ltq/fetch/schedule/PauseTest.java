@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PauseTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
@@ -92,6 +93,42 @@ class PauseTest {
         assertThat(nextOwner.fetchDocument("alice", "/pod/doc").isRead()).isTrue();
         nextOwner.sharedPauses.removeEndedPauses();
         assertThat(nextOwner.sharedPauses.isEmpty()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void pausesOtherDirectoriesOfUndiscoveredOriginOnlyBriefly(int status) {
+        SimulatedPods nextOwner = new SimulatedPods(2, Duration.ZERO);
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        nextOwner.locator = pods.locator;
+        pods.responder = arrival ->
+                arrival.path().startsWith("/a/") ? Reply.of(status, 10, "retry-after", "300") : Reply.of(200, 10);
+        pods.fetchDocument("anonymous", "/a/doc");
+        pods.sharedPauses.exportPauses(-1, nextOwner.sharedPauses::addPeerPause);
+
+        for (SimulatedPods owner : List.of(pods, nextOwner)) {
+            Demand other = owner.fetchDocument("bob", "/b/doc");
+            assertThat(other.isRead()).isTrue();
+            assertThat(other.endMs).isBetween(4900L, 5200L);
+            assertThat(owner.fetchDocument("bob", "/a/posts/1").getReason())
+                    .isEqualTo(status == 429 ? Reason.POD_RATE_LIMIT : Reason.POD_UNAVAILABLE);
+            assertThat(owner.arrivals).noneMatch(arrival -> arrival.path().equals("/a/posts/1"));
+        }
+        nextOwner.runFor(300_000);
+        assertThat(nextOwner.fetchDocument("bob", "/a/doc").isRead()).isTrue();
+    }
+
+    @Test
+    void lengthensPauseOfUndiscoveredOriginWithEachDirectoryThatRefuses() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> Reply.of(503, 10, "retry-after", "300");
+
+        for (int second = 0; second < 290; second++) {
+            pods.requestDocuments("anonymous", List.of("/page" + second));
+            pods.runFor(1000);
+        }
+
+        assertThat(pods.arrivals).hasSizeLessThan(40);
     }
 
     private void limitUsers(int seconds, String... users) {

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The signing keys of OpenID issuers, found through their discovery documents. An issuer that the operator has listed is
- * asked directly, at any address. Any other is named by a stranger's token, so it is fetched like a pod. Thread-safe; no
- * method blocks. Issuers are given without a trailing slash.
+ * The signing keys of OpenID issuers, found through their discovery documents. An issuer is fetched like a pod, since it
+ * may share its origin with one. Only an issuer that the operator has listed is also asked directly, at an address that no
+ * pod may have. Thread-safe; no method blocks. Issuers are given without a trailing slash.
  */
 final class IssuerKeys {
     private static final Logger LOG = LoggerFactory.getLogger(IssuerKeys.class);
@@ -60,10 +60,12 @@ final class IssuerKeys {
                 issuer, unused -> new RefreshingValue<>(() -> downloadKeys(issuer, lookups::fetchJson), time));
     }
 
-    /** It bypasses the fetcher, where any query can pause the origin of {@code issuer} or hold all its permits. */
     private CompletableFuture<SigningKeys> downloadListedKeys(String issuer) {
-        return downloadKeys(issuer, this::downloadText)
-                .orTimeout(TokenEndpointClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        return downloadKeys(
+                        issuer,
+                        url -> lookups.fetchListedJson(url)
+                                .thenCompose(json -> json.map(CompletableFuture::completedFuture)
+                                        .orElseGet(() -> downloadText(url))))
                 .exceptionally(failure -> {
                     LOG.warn("Cannot load the signing keys of issuer {}: {}", issuer, failure.toString());
                     throw new LtqException(
@@ -83,12 +85,14 @@ final class IssuerKeys {
         HttpRequest request = HttpRequest.newBuilder(URI.create(url))
                 .timeout(TokenEndpointClient.RESPONSE_TIMEOUT)
                 .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(response -> {
-            if (response.statusCode() != 200) {
-                throw new IllegalStateException("GET " + url + " returned status " + response.statusCode());
-            }
-            return response.body();
-        });
+        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> {
+                    if (response.statusCode() != 200) {
+                        throw new IllegalStateException("GET " + url + " returned status " + response.statusCode());
+                    }
+                    return response.body();
+                })
+                .orTimeout(TokenEndpointClient.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static String parseKeysUrl(String issuer, String discoveryDocument) {

@@ -27,11 +27,13 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +45,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PodLookups implements WebLookups {
     private static final String USER = "sign-in";
+    private static final String LISTED_ISSUER_USER = "sign-in at a listed issuer";
     private static final int MAX_OPEN_LOOKUPS = 512;
     private static final int MAX_REDIRECT_COUNT = 5;
     private static final int MAX_JSON_BYTES = 64 << 10;
+    private static final int MAX_LISTED_JSON_BYTES = 1 << 20;
     private static final String ISSUER_QUERY = """
             SELECT ?issuer { ?webId <http://www.w3.org/ns/solid/terms#oidcIssuer> ?issuer
                 FILTER(isIRI(?issuer) && STRLEN(STR(?issuer)) < 512) } LIMIT 32""";
@@ -55,6 +59,7 @@ public final class PodLookups implements WebLookups {
 
     private final QueryEngine engine;
     private final DocumentFetcher fetcher;
+    private final Predicate<String> isBlockedUrl;
     private final Executor workers;
     private final TimeSource time;
 
@@ -62,17 +67,36 @@ public final class PodLookups implements WebLookups {
     private final LookupSlots jsonSlots = new LookupSlots(MAX_OPEN_LOOKUPS);
     private final LookupSlots profileSlots = new LookupSlots(MAX_OPEN_LOOKUPS);
 
-    public PodLookups(QueryEngine engine, DocumentFetcher fetcher, Executor workers, TimeSource time) {
+    /** {@code isBlockedUrl} answers from the policy alone, and so also while the cluster cannot fetch. */
+    public PodLookups(
+            QueryEngine engine,
+            DocumentFetcher fetcher,
+            Predicate<String> isBlockedUrl,
+            Executor workers,
+            TimeSource time) {
         this.engine = engine;
         this.fetcher = fetcher;
+        this.isBlockedUrl = isBlockedUrl;
         this.workers = workers;
         this.time = time;
     }
 
     @Override
     public CompletableFuture<String> fetchJson(String url) {
-        return runLookup(jsonSlots, eviction -> fetchResult(url, MAX_REDIRECT_COUNT, eviction))
-                .thenApply(result -> readJson(url, result));
+        return runLookup(jsonSlots, eviction -> fetchResult(url, false, MAX_REDIRECT_COUNT, eviction))
+                .thenApply(result -> readJson(url, result, MAX_JSON_BYTES));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> fetchListedJson(String url) {
+        if (isBlockedUrl.test(url)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return fetchResult(url, true, MAX_REDIRECT_COUNT, new CompletableFuture<>())
+                .thenApply(result ->
+                        result instanceof FetchResult.Missed missed && missed.reason() == Reason.BLOCKED_ADDRESS
+                                ? Optional.empty()
+                                : Optional.of(readJson(url, result, MAX_LISTED_JSON_BYTES)));
     }
 
     @Override
@@ -92,18 +116,22 @@ public final class PodLookups implements WebLookups {
     }
 
     private CompletableFuture<FetchResult> fetchResult(
-            String url, int remainingRedirects, CompletableFuture<Void> eviction) {
+            String url, boolean isListed, int remainingRedirects, CompletableFuture<Void> eviction) {
         long nowNanos = time.getNanos();
         int timeoutMs = (int) TokenEndpointClient.RESPONSE_TIMEOUT.toMillis();
+        // A listed issuer's request outlasts a change of its pod's owner.
+        int maxWaitMs = isListed ? QueryRequest.DEFAULT_TIMEOUT_MS : timeoutMs;
+        String user = isListed ? LISTED_ISSUER_USER : USER;
+        Representation representation =
+                isListed ? Representation.LISTED_ISSUER_METADATA : Representation.ISSUER_METADATA;
         CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>()
-                .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), timeoutMs, MILLISECONDS);
+                .completeOnTimeout(new FetchResult.Missed(Reason.TIMEOUT, 0), maxWaitMs, MILLISECONDS);
         eviction.thenRun(
                 () -> response.complete(new FetchResult.Missed(Reason.CANCELLED, 0, "too many lookups are open")));
         FetchSession session = fetcher.openSession(
-                new FetchContext(USER, null, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), timeoutMs, 0),
+                new FetchContext(user, null, nowNanos, nowNanos + MILLISECONDS.toNanos(maxWaitMs), timeoutMs, 0),
                 (requestId, result) -> response.complete(result));
-        session.requestDocument(
-                0, Representation.ISSUER_METADATA.qualifyUrl(url.split("#", 2)[0]), FetchPriority.URGENT);
+        session.requestDocument(0, representation.qualifyUrl(url.split("#", 2)[0]), FetchPriority.URGENT);
         session.flushRequests();
         return response.thenComposeAsync(
                 result -> {
@@ -112,21 +140,20 @@ public final class PodLookups implements WebLookups {
                                     && remainingRedirects > 0
                                     && (!url.startsWith("https:")
                                             || redirect.location().startsWith("https:"))
-                            ? fetchResult(redirect.location(), remainingRedirects - 1, eviction)
+                            ? fetchResult(redirect.location(), isListed, remainingRedirects - 1, eviction)
                             : CompletableFuture.completedFuture(result);
                 },
                 workers);
     }
 
-    private static String readJson(String url, FetchResult result) {
-        if (result instanceof FetchResult.Fetched document && document.body().length <= MAX_JSON_BYTES) {
+    private static String readJson(String url, FetchResult result, int maxBytes) {
+        if (result instanceof FetchResult.Fetched document && document.body().length <= maxBytes) {
             return new String(document.body(), UTF_8);
         }
         if (result instanceof FetchResult.Missed missed) {
             throw createFailure("the issuer's document " + url, missed.reason(), missed.detail());
         }
-        throw Jwts.createRejection(
-                "the issuer has no public document of at most " + MAX_JSON_BYTES + " bytes at " + url);
+        throw Jwts.createRejection("the issuer has no public document of at most " + maxBytes + " bytes at " + url);
     }
 
     private CompletableFuture<QueryHandle> startIssuerQuery(String webId) {

@@ -187,10 +187,11 @@ class AuthenticatorTest {
                 "operator");
     }
 
-    /** Bearer tokens of listed issuers need no lookup and have no proof. */
+    /** Bearer tokens of listed issuers have no proof, and an issuer whose address is blocked needs no fetcher. */
     private Authenticator createAuthenticator(AuthConfig config) {
+        WebLookups lookups = new PodLookups(null, null, url -> true, Runnable::run, clock);
         return new Authenticator(
-                config, new Authenticator.ClusterServices(config::issuers, null, null), Runnable::run, clock);
+                config, new Authenticator.ClusterServices(config::issuers, lookups, null), Runnable::run, clock);
     }
 
     private static AuthRequest createRequest(@Nullable String authorization) {
