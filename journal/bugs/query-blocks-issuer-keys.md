@@ -1,23 +1,28 @@
 # Any query could block the download of a listed issuer's keys
 
-**Found by:** An independent test of the fixes, run by a model. Script: `guards-query-blocks-issuer-keys`.
+**Found by:** An independent test of the fixes, run by a model. Scripts: `guards-query-blocks-issuer-keys`,
+`guards-key-downloads-exceed-pod-limit`.
 
 **Symptom:** One query met a 429 or 503 with a long `Retry-After` at an issuer's origin, or 20 URLs there that never
-answered. After the issuer's next key rotation, all its users got 503 on every node. No release had this bug.
+answered. After the issuer's next key rotation, all its users got 503 on every node. Token requests for client credentials
+were delayed in the same way. No release had this bug.
 
-**Cause:** [An earlier fix](issuer-requests-outside-the-fetcher.md) sent the download through the fetcher, where it shared
+**Cause:** [An earlier fix](issuer-requests-outside-the-fetcher.md) sent these requests through the fetcher, where they shared
 the origin's pauses and permits with every query.
 
-**Fix:** That part is undone: a node asks a listed issuer directly, as 0.2.0 does.
+**First attempt:** Asking a listed issuer directly again, which exceeded the pod limit.
 
-**Not chosen:** A direct request after a failed fetch, since a query could still delay a sign-in by two timeouts of 5 s.
-A fix for both bugs needs a permit that no query can hold and no document's response can pause.
+**Fix:** Requests to issuers stay within the pod limit, but do not depend on documents:
 
-**Cost:** `guards-key-downloads-exceed-pod-limit` is open again. While tokens with an invalid signature arrive, each node
-sends a listed issuer up to four requests a second outside the pod limit.
+- They have a queue of their own, with every second turn. In it, a listed issuer's requests get every second turn.
+- A document's `Retry-After` does not pause them, and its timeout does not get them skipped. An issuer's own refusal pauses the
+  requests of other clients for at most 5 s. Requests to a listed issuer neither start nor obey a pause, as in 0.2.0.
+- If requests that are over a second old hold all permits, the newest is cancelled and repeated later. A listed issuer's request
+  can also displace one to an unlisted issuer, whose URL a user chooses.
 
-**Still open, from reading the code:** Token requests for client credentials, and the keys of unlisted issuers, go through
-the fetcher. A query can thus delay or block them in the same way. For token requests, that is new since 0.2.0.
+**Not chosen:** A permit that no query can hold, which would slow every pod, since any origin can be a token endpoint.
 
-**Test:** `AuthenticatorTest` verifies the tokens of listed issuers without any `WebLookups`. The test that required the
-fetcher, `DpopSignInTest.loadsTheKeysOfAListedIssuerThroughTheFetcherIfItMayBeAPod`, is removed.
+**Cost:** At a saturated pod, each issuer request waits about a second, and behind hanging requests about 2.6 s. Loading a listed
+issuer's keys needs a cluster that can fetch, unless the policy blocks the issuer's address; known keys last five minutes.
+
+**Tests:** `IssuerRequestTest`, and `DpopSignInTest.loadsTheKeysOfAListedIssuerThroughTheFetcherIfItMayBeAPod`.

@@ -13,3 +13,10 @@
 - **Not built:** keep the timed-out requests open, so that their late responses end the wait at once, and spend the three remaining permits
   at growing intervals. That would keep the limit through a stall of about a minute, at the price of that block. nginx's own 504 after
   60 s must then count as no response.
+- **No client can keep both promises.** Let ten requests to a pod go unanswered on a quiet origin, and let a seed of that pod arrive
+  a minute later. At server A, a proxy has queued the ten for a stalled backend. Server B has dropped them, and has since recovered.
+  Until the next request, both send the same bytes: accepted connections, acknowledgements and probe replies. A client that sends the seed
+  exceeds the limit at A. A client that does not has skipped the seed of a recovered pod at B, which [the guarantees](../../docs/guarantees.md)
+  forbid and `ltq verify` rejects. Holding permits back only postpones the choice, since each attempt uses one up. The same wait would
+  let ten hanging URLs [block sign-in](query-blocks-issuer-keys.md). The assumption that a server passes a request on within 0.5 s of reading it
+  excludes A and nothing else.
