@@ -16,8 +16,8 @@ the rejected request waits for another token. A token request that is skipped ma
 issuer's 503 pauses it for 5 s at most. The
 nonces of all keys share one bounded table; each key had one of 4,096 origins.
 
-**Open again:** `guards-key-downloads-exceed-pod-limit`. Loading a listed issuer's keys through the fetcher
-[let any query block sign-in](query-blocks-issuer-keys.md), and was undone. The owners' `dpop` credential
+**Regressions:** Loading a listed issuer's keys through the fetcher
+[let any query block sign-in](query-blocks-issuer-keys.md), until issuer requests got their own turns. The owners' `dpop` credential
 [ended sharing between nodes](client-credentials-not-shared.md), and now has the client's scope.
 
 **Not chosen:** A permit for each owner's own token request. On 60 nodes, one client would use an issuer's permits for 12 s.

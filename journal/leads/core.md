@@ -29,6 +29,7 @@ wall clock steps. Runs 2-4 also sent probes: a chain of eight documents that tak
 1. `QueryPipeline`:`RESTORING` has a timer of `timeoutMs`. A plain resume can fail with `cpu_limit_exceeded` on a colder or slower node, or after two takeovers that each used most of the timeout.
    [Shown and fixed](../bugs/slow-restoration-fails-query.md).
 2. `StorageDiscovery`: rebalancing, a join or a new policy may discard the learned roots without any fault, and accepted queries then end at their deadline.
+   Outcome, from reading: no longer so. Every node keeps the latest 50,000 roots in `SharedStorageRoots`, which neither event clears, and any owner adopts them (`StorageDiscoveryTest.nextOwnerKeepsRoots`).
 3. `LogExecutors`: 32 blocked recoveries use all read threads, so `findWriter`, and with it calls for healthy queries, waits behind a slow or unrecoverable ledger.
    [Shown and fixed](../bugs/slow-log-stays-unavailable.md).
 4. `QueryDirectory.enqueueLogSearch` keeps the lookups of disconnected clients, so retries of a slow recovery queue up without a bound.
