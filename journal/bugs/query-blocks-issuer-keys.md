@@ -23,6 +23,6 @@ the origin's pauses and permits with every query.
 **Not chosen:** A permit that no query can hold, which would slow every pod, since any origin can be a token endpoint.
 
 **Cost:** At a saturated pod, each issuer request waits about a second, and behind hanging requests about 2.6 s. Loading a listed
-issuer's keys needs a cluster that can fetch, unless the policy blocks the issuer's address; known keys last five minutes.
+issuer's keys needs a cluster that can fetch, unless the policy blocks the issuer's origin; known keys last five minutes.
 
 **Tests:** `IssuerRequestTest`, and `DpopSignInTest.loadsTheKeysOfAListedIssuerThroughTheFetcherIfItMayBeAPod`.

@@ -16,7 +16,7 @@
 - **No client can keep both promises.** Let ten requests to a pod go unanswered on a quiet origin, and let a seed of that pod arrive
   a minute later. At server A, a proxy has queued the ten for a stalled backend. Server B has dropped them, and has since recovered.
   Until the next request, both send the same bytes: accepted connections, acknowledgements and probe replies. A client that sends the seed
-  exceeds the limit at A. A client that does not has skipped the seed of a recovered pod at B, which the API's description of
-  `pod_unavailable` forbids and `ltq verify` rejects. Holding permits back only postpones the choice, since each attempt uses one up. The same wait would
+  exceeds the limit at A. A client that does not has skipped the seed of a recovered pod at B, although `pod_unavailable` means that
+  other requests have just failed, and `ltq verify` rejects that. Holding permits back only postpones the choice, since each attempt uses one up. The same wait would
   let ten hanging URLs [block sign-in](query-blocks-issuer-keys.md). The assumption that a server passes a request on within 0.5 s of reading it
   excludes A and nothing else.
