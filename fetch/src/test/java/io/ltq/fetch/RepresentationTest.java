@@ -40,7 +40,7 @@ class RepresentationTest extends LoopbackFixture {
         }
         assertThat(server.calls)
                 .extracting(TestServer.Call::path)
-                .containsExactly("/a/doc", "/a/doc", "/a/doc", "/a/doc");
+                .containsExactly("/a/doc", "/a/doc", "/a/doc", "/a/doc", "/a/doc");
     }
 
     /** Node Solid Server converts a stored type to Turtle only if the request does not accept that type. */
