@@ -6,6 +6,6 @@
 
 **Cause.** A takeover evaluates the pinned documents again, and the small allowance of a cancelled evaluation applied to that too.
 
-**Fix.** A cancellation takes effect once the restoration has ended. The CPU limit [bounds it](slow-restoration-fails-query.md).
+**Fix.** A cancellation takes effect once the restoration has ended. `timeoutMs` [still bounds it](slow-restoration-fails-query.md), from the last logged row on.
 
 **Test.** `RecoveryTest.cancelsInterruptedQueryAfterRepeatingItsLongEvaluation`.

@@ -7,8 +7,10 @@ as on a colder node, or after two executors had each used most of the timeout.
 
 **Cause.** The timer for runaway evaluations ran during the restoration, which only repeats earlier work.
 
-**Fix.** The timers start when the restoration ends. The CPU limit of 30 s still bounds it.
+**Fix.** The timers start once the logged rows are derived again. Until then the CPU limit of 30 s applies. The first attempt exempted the whole
+restoration, so a runaway query outlived its cancellation by 30 s, as an independent test of the fixes showed with `faults-cancel-ignored-after-takeover`.
 
-**Cost.** A runaway query that is taken over, or cancelled after a crash, can compute for 30 s instead of `timeoutMs`.
+**Remaining.** The evaluation after the last logged row must fit into `timeoutMs` on the new node. A runaway evaluation that precedes a logged row
+there runs until the CPU limit.
 
 **Test.** `RecoveryTest.restoresQueryMoreSlowlyThanItsTimeout`.

@@ -80,6 +80,7 @@ final class QueryPipeline {
     private Phase phase = Phase.RESTORING;
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
+    private boolean hasStartedTimers;
     private long fullRoundCount;
     private long baseDeadlineNanos;
     private final DelayAccount delays;
@@ -119,8 +120,15 @@ final class QueryPipeline {
         manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         guardDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
-        // A restoration repeats the work of any number of executors, perhaps more slowly. Only the CPU limit bounds it.
-        if (!hasPinnedDocuments) {
+        if (evaluator.hasDerivedRestoredRows()) {
+            startTimers();
+        }
+    }
+
+    /** Until the logged rows are derived again, the query repeats the work of earlier executors, perhaps more slowly. */
+    private void startTimers() {
+        if (!hasStartedTimers) {
+            hasStartedTimers = true;
             evaluationDeadline.startTimer(context.getTimeoutNanos());
             guardDeadline.startTimer(context.getTimeoutNanos());
         }
@@ -166,6 +174,9 @@ final class QueryPipeline {
 
     /** Sends the requests and rows of the preceding rounds as batches, and returns whether another slice has work. */
     boolean finishSlice(boolean isCancelRequested) {
+        if (evaluator.hasDerivedRestoredRows()) {
+            startTimers();
+        }
         // An earlier executor has done the work of a restoration, and the rows that it sent need their manifest.
         boolean isCancelled = isCancelRequested && !(phase == Phase.RESTORING && hasPinnedDocuments);
         if (hasEvaluatorWork) {
@@ -341,10 +352,8 @@ final class QueryPipeline {
             throw new IllegalStateException("the rule does not reach every document that the log has pinned");
         }
         phase = Phase.TRAVERSING;
+        startTimers();
         evaluationDeadline.stopTimer();
-        if (hasPinnedDocuments) {
-            guardDeadline.startTimer(context.getTimeoutNanos());
-        }
         deadlineUpdatedAtNanos = timings.getNowNanos();
         baseDeadlineNanos = timings.getNowNanos() + context.getTimeoutNanos();
     }
