@@ -13,4 +13,4 @@ restoration, so a runaway query outlived its cancellation by 30 s, as an indepen
 **Remaining.** The evaluation after the last logged row must fit into `timeoutMs` on the new node. A runaway evaluation that precedes a logged row
 there runs until the CPU limit.
 
-**Test.** `RecoveryTest.restoresQueryMoreSlowlyThanItsTimeout`.
+**Tests.** `RecoveryTest.restoresQueryMoreSlowlyThanItsTimeout`, and that script.
