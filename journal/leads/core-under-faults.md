@@ -33,8 +33,10 @@ origins had no pod pattern. They allowed failed entries in queries that overlapp
 - **Seen:** under those faults, 148 keyed submissions got 503 for too few ready nodes of their key. All succeeded or got `busy` later.
 - **Read:** a refused takeover reserves no memory, so a steady load of short queries may starve it beyond the default retention.
 - **Read:** when more than half of the nodes lose their route, `RouteFailureDetector.updateConfirmation` makes all of them take their pods back, not only the excess.
-  A stop of one healthy node of four has the same effect on two unrouted ones.
-- **Read:** an unrouted node that is removed and rejoins loses its peers' confirmation, and may own pods again for a while.
+  A stop of one healthy node of four has the same effect on two unrouted ones. **Outcome:** confirmed by reading, and not changed. It is the stated limit of
+  half of the nodes. Choosing the half by rank would lower the failed share only from two thirds to a half on three nodes.
+- **Read:** an unrouted node that is removed and rejoins loses its peers' confirmation, and may own pods again for a while. **Outcome:** not run. By reading, it takes
+  its pods back only after four more probes without a confirmation, and its peers confirm the new registration after one.
 - **Read:** beyond 64 `/sparql` writers, a write that blocks for 1 s cuts its response. With large socket buffers that may hit readers above the documented 1 MiB/s.
 - **Read:** time in `HeldExchanges` may count toward `timeoutMs`; not followed up.
 - **Not tested:** HTTP/2 and TLS pods under lost routes, clock skew, and admission under CPU overload.

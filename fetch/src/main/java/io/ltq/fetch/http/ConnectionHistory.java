@@ -10,8 +10,11 @@ final class ConnectionHistory {
     private volatile @Nullable String failedOrigin;
     private volatile @Nullable String connectedOrigin;
 
-    void recordFailure(String origin) {
-        failedOrigin = origin;
+    /** Records an attempt that failed or was abandoned with {@code error}. An address that the policy blocks is no evidence. */
+    void recordFailure(String origin, Throwable error) {
+        if (!(error instanceof Connector.BlockedAddressException)) {
+            failedOrigin = origin;
+        }
     }
 
     void recordConnection(String origin) {

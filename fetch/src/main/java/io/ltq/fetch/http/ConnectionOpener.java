@@ -216,9 +216,7 @@ final class ConnectionOpener {
 
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
-            if (!(error instanceof Connector.BlockedAddressException)) {
-                client.resources.connectionHistory.recordFailure(pool.rules.origin());
-            }
+            client.resources.connectionHistory.recordFailure(pool.rules.origin(), error);
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException

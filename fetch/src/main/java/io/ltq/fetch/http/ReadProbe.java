@@ -91,6 +91,7 @@ final class ReadProbe extends Evidence {
         });
         opening.whenComplete((channel, error) -> {
             if (error != null) {
+                client.resources.connectionHistory.recordFailure(rules.origin(), error);
                 connectError |= !current.isDone();
                 current.complete(isRefusal(error));
             } else if (channel.pipeline().get(SslHandler.class) != null) {

@@ -66,6 +66,24 @@ class RouteHandoverTest {
         assertThat(countShards(firstHost)).isPositive();
     }
 
+    /** After a change of owner, only read probes try to connect. */
+    @Test
+    void nodeThatStartsWithoutRouteHandsOverItsPods() {
+        cluster.getNode(firstHost.getAddress()).process.kill();
+        runQueries(origins, 15);
+        cluster.network.dropPackets(
+                path -> path.source().equals(firstHost)
+                        && addresses.contains(path.target().getAddress()),
+                ofSeconds(70));
+        cluster.restartNode(firstHost);
+        runQueries(origins, 12);
+        assertThat(countShards(firstHost)).isPositive();
+
+        runQueries(origins, 35);
+
+        assertThat(countShards(firstHost)).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void serverThatIsDownCausesNoHandover(boolean refusesConnections) {
