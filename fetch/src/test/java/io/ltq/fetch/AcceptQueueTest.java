@@ -30,4 +30,19 @@ class AcceptQueueTest extends LoopbackFixture {
                     .isEmpty();
         }
     }
+
+    /** No later request shows that the server works, and the last of the 20 waits for longer than its timeout. */
+    @Test
+    void closesIdleConnectionsThatKeepASingleBurstInTheAcceptQueue() throws Exception {
+        int maxConnectionCount = 2;
+        TestServer server = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        fetchTimeoutMs = 5000;
+        try (PausingRelay relay = new PausingRelay(server.getPort(), maxConnectionCount)) {
+            setPodOrigins(List.of(relay.getOrigin()));
+            relay.pauseResponses(1000);
+
+            assertThat(fetchDocuments(createUrls(20, index -> relay.getOrigin() + "/pod" + index + "/doc"), null))
+                    .hasOnlyElementsOfType(FetchResult.Fetched.class);
+        }
+    }
 }

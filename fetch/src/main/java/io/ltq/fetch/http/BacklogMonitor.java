@@ -44,8 +44,9 @@ final class BacklogMonitor {
     }
 
     void reviewPools(long nowNanos) {
-        monitoredPools.removeIf(
-                pool -> pool.getWaitingCount() == 0 && !pool.evidence.acceptQueue.hadRecentBacklog(nowNanos));
+        monitoredPools.removeIf(pool -> pool.getWaitingCount() == 0
+                && !pool.acceptProbe.needsReview()
+                && !pool.evidence.acceptQueue.hadRecentBacklog(nowNanos));
         client.resources.reportBacklog(client, measureBacklog(nowNanos));
         int waitingCount =
                 monitoredPools.stream().mapToInt(OriginPool::getWaitingCount).sum();
@@ -56,6 +57,7 @@ final class BacklogMonitor {
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
                     pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
+            pool.acceptProbe.reviewConnections(nowNanos);
             pool.releaseIdleConnections(nowNanos);
             pool.removeIfUnused();
         }

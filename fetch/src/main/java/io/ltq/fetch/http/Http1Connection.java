@@ -153,6 +153,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     @Override
     void failTransfers(Failure failure) {
+        evidence.removeAcceptProbeEntry();
         Transfer failed = transfer;
         transfer = null;
         if (failed != null && isClosedByPeer()) {

@@ -14,6 +14,9 @@ final class Http1Evidence extends ConnectionEvidence {
     /** Null if the server was known to have accepted this connection when the current request was sent. */
     private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
 
+    /** Null unless this is a plain connection whose first request is unanswered. */
+    private AcceptProbe.@Nullable Entry acceptProbeEntry;
+
     Http1Evidence(Connection connection, long establishedNanos) {
         super(connection);
         this.establishedNanos = establishedNanos;
@@ -22,15 +25,26 @@ final class Http1Evidence extends ConnectionEvidence {
     void recordRequest(long sentNanos) {
         boolean accepted = connection.pool.origin.secure() || establishedNanos <= origin.newestAnsweredConnectionNanos;
         acceptQueueEntry = accepted ? null : origin.acceptQueue.recordFirstRequest(sentNanos);
+        if (!answered && !connection.pool.origin.secure()) {
+            acceptProbeEntry = connection.pool.acceptProbe.addEntry(sentNanos);
+        }
     }
 
     void recordAnswer(SentRequest request, long nowNanos) {
         origin.recordRoundTrip(request.sentNanos, nowNanos);
         origin.newestAnsweredConnectionNanos = Math.max(origin.newestAnsweredConnectionNanos, establishedNanos);
         recordAccept(nowNanos);
+        removeAcceptProbeEntry();
         origin.acceptQueue.recordResponse(request.sentNanos);
         setProbing(false, nowNanos);
         request.confirmArrival(nowNanos);
+    }
+
+    void removeAcceptProbeEntry() {
+        if (acceptProbeEntry != null) {
+            connection.pool.acceptProbe.removeEntry(acceptProbeEntry);
+            acceptProbeEntry = null;
+        }
     }
 
     void recordEnd() {
@@ -100,7 +114,9 @@ final class Http1Evidence extends ConnectionEvidence {
 
     @Override
     long getQueuedUntilNanos(long nowNanos) {
-        return acceptQueueEntry == null ? 0 : origin.acceptQueue.getQueuedUntilNanos(acceptQueueEntry, nowNanos);
+        return Math.max(
+                acceptProbeEntry == null ? 0 : acceptProbeEntry.queuedUntilNanos,
+                acceptQueueEntry == null ? 0 : origin.acceptQueue.getQueuedUntilNanos(acceptQueueEntry, nowNanos));
     }
 
     /** A server without file descriptors still answers on its old connections, and leaves new ones in the accept queue. */

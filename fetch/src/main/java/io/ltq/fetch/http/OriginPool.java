@@ -24,6 +24,7 @@ final class OriginPool {
     final OriginEvidence evidence;
     final ExchangeQueue queue = new ExchangeQueue();
     final ConnectionOpener opener;
+    final AcceptProbe acceptProbe;
     final ServerLimits limits;
     /** Whether this is the origin's pool for the requests that it refuses over HTTP/2. */
     final boolean http1Only;
@@ -61,6 +62,7 @@ final class OriginPool {
         multiplexed = !isExclusive() && mayUseHttp2();
         evidence = new OriginEvidence(client.congestion);
         opener = new ConnectionOpener(this, client);
+        acceptProbe = new AcceptProbe(this);
     }
 
     void addExchange(Exchange exchange) {
@@ -176,13 +178,27 @@ final class OriginPool {
         }
     }
 
+    /** Closes the HTTP/1.1 connections that have been idle for {@code minIdleNanos}. */
+    void closeIdleConnections(long minIdleNanos, long nowNanos) {
+        while (hasIdleConnections() && nowNanos - available.getFirst().idleSinceNanos >= minIdleNanos) {
+            available.getFirst().closeConnection(Failure.CLOSED_BY_CLIENT);
+        }
+    }
+
+    /** Returns whether an HTTP/1.1 connection has no request. */
+    boolean hasIdleConnections() {
+        return !multiplexed && !available.isEmpty();
+    }
+
     boolean needsIdleConnections() {
         return queue.getAnyConnectionCount() > 0;
     }
 
     void removeConnection(Connection connection) {
         available.remove(connection.availableNode);
-        establishedCount--;
+        if (--establishedCount == 0) {
+            acceptProbe.cancelProbe();
+        }
         client.removeConnection(connection);
         requestDispatch();
         removeIfUnused();

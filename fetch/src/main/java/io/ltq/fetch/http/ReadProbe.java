@@ -28,8 +28,8 @@ final class ReadProbe extends Evidence {
 
     /** From when the current step of the latest probe has waited; -1 if a new probe is due. */
     private long stepStartNanos = -1;
-    /** Whether a probe has connected since the last success. Connecting again is no progress. */
-    private boolean connected;
+    /** When a probe first connected since the last success, or -1. Connecting again is no progress. */
+    private long connectedNanos = -1;
 
     private boolean connectError;
 
@@ -59,6 +59,11 @@ final class ReadProbe extends Evidence {
     /** Returns whether DNS, TCP or TLS has reported an error for a probe that was not cancelled. */
     boolean hasConnectError() {
         return connectError;
+    }
+
+    /** Returns since when the server's kernel has held a plain connection to which its process has not reacted, or -1. */
+    long getConnectedNanos() {
+        return connectedNanos;
     }
 
     /** Returns for how long probes have made no progress, less the tolerated transit time. */
@@ -111,8 +116,8 @@ final class ReadProbe extends Evidence {
     private void awaitReply(DuplexChannel channel, CompletableFuture<Boolean> current) {
         long nowNanos = client.clock.updateTime();
         stepStartNanos = nowNanos;
-        if (!connected) {
-            connected = true;
+        if (connectedNanos < 0) {
+            connectedNanos = nowNanos;
             expectReaction(nowNanos);
         }
         channel.pipeline().addLast(new ReplyReader(current));
@@ -123,7 +128,7 @@ final class ReadProbe extends Evidence {
         long nowNanos = client.clock.updateTime();
         recordRoundTrip(startNanos, nowNanos);
         stepStartNanos = -1;
-        connected = false;
+        connectedNanos = -1;
     }
 
     private static final class ReplyReader extends SimpleChannelInboundHandler<Object> {
