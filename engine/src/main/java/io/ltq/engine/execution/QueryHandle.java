@@ -89,7 +89,7 @@ public interface QueryHandle {
     /** Returns the number of URLs reached so far, including those beyond {@code maxDocuments}. */
     int getUrlCount();
 
-    /** Returns whether evaluation has taken far more steps than the number of URLs explains. */
+    /** Returns whether evaluation or parsing takes far more work than the number of URLs explains. */
     boolean isComputeBound();
 
     /** Ends a running query as partial. */

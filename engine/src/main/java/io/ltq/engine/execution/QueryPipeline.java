@@ -41,6 +41,11 @@ final class QueryPipeline {
 
     private static final long MAX_ORDINARY_STEPS_PER_URL = 1024;
 
+    /** The same for parsing. The largest body does not count, because it may be a hub whose URLs are not yet known. */
+    private static final long MAX_ORDINARY_BODY_BYTES = 8 << 20;
+
+    private static final long MAX_ORDINARY_BODY_BYTES_PER_URL = 16 << 10;
+
     private static final String OUTDATED_LOG_HINT = "An earlier release started this query, and its log may lack links "
             + "that this release's rule follows. Submit the query again for a complete answer.";
 
@@ -319,9 +324,10 @@ final class QueryPipeline {
     }
 
     private void checkOrdinaryCost(long stepCount) {
-        if (stepCount
-                > MAX_ORDINARY_STEPS
-                        + MAX_ORDINARY_STEPS_PER_URL * traversal.getDocuments().getSize()) {
+        int urlCount = traversal.getDocuments().getSize();
+        if (stepCount > MAX_ORDINARY_STEPS + MAX_ORDINARY_STEPS_PER_URL * urlCount
+                || traversal.getBodyBytesExceptLargest()
+                        > MAX_ORDINARY_BODY_BYTES + MAX_ORDINARY_BODY_BYTES_PER_URL * urlCount) {
             context.state().markComputeBound();
         }
     }

@@ -298,6 +298,11 @@ public final class Traversal {
         return loader.takeParserCpuNanos();
     }
 
+    /** See {@link DocumentLoader#getBodyBytesExceptLargest}. */
+    public long getBodyBytesExceptLargest() {
+        return loader.getBodyBytesExceptLargest();
+    }
+
     /** Returns the number of steps so far, apart from {@link #getGuardStepCount}. */
     public long getStepCount() {
         return totalStepCount - getGuardStepCount();

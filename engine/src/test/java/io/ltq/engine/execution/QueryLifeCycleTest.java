@@ -154,6 +154,24 @@ class QueryLifeCycleTest {
         assertThat(query.getUrlCount()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 12, false", "12, 1, true"})
+    void reportsManyLargeBodiesAsComputeBound(int documentCount, int mebibytes, boolean expectedComputeBound) {
+        Simulation unlimited = new Simulation();
+        SimulatedWeb largeWeb = unlimited.getWeb();
+        largeWeb.putTurtle(
+                "me",
+                IntStream.range(0, documentCount)
+                        .mapToObj("<me> :follows <large-%d> ."::formatted)
+                        .collect(Collectors.joining("\n")));
+        IntStream.range(0, documentCount)
+                .forEach(index -> largeWeb.putTurtle("large-" + index, " ".repeat(mebibytes << 20)));
+
+        QueryHandle query = unlimited.runQuery("SELECT ?name { <me> :follows/:name ?name }");
+
+        assertThat(query.isComputeBound()).isEqualTo(expectedComputeBound);
+    }
+
     @Test
     void crossProductFailsDurablyAtMemoryLimit() {
         web.putTurtle(

@@ -261,7 +261,8 @@ public final class AdmissionController implements AutoCloseable {
                 queues.sampleQueues(intervalSeconds),
                 sources.memoryUtilization().getAsDouble(),
                 sources.poolDelayedQueryCount().getAsInt(),
-                sources.backlogExtent().get() != BacklogExtent.NONE);
+                sources.backlogExtent().get() != BacklogExtent.NONE,
+                queues.getParserWaitingCount());
         policy.recordSample(sample, readyPeers.stream().map(Peer::report).toList());
         throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(

@@ -62,7 +62,16 @@ final class AdmissionPolicy {
     private static final double MAX_COMPUTATION_SECONDS_PER_LOOP = 0.4;
 
     private static final double MAX_COMPUTATION_SHARE = 0.9;
-    private static final int UNOBSERVED_QUERIES_PER_CORE = 2;
+
+    /** The second query keeps a loop busy between the end of the first and the start of the next. */
+    private static final int MAX_COMPUTING_QUERIES_PER_LOOP = 2;
+
+    /** From here on, a query of a new template is refused too, since it may be one more of these. */
+    private static final int MAX_COMPUTING_QUERIES_PER_LOOP_FOR_NEW_TEMPLATE = 4;
+
+    /** A node has a query loop per two cores, so it can bear this many even if they prove compute-bound. */
+    private static final int UNOBSERVED_QUERIES_PER_CORE = 1;
+
     private static final int MAX_TEMPLATE_COUNT = 10_000;
 
     /** The token bucket of one priority. */
@@ -140,10 +149,12 @@ final class AdmissionPolicy {
     /** A leaky bucket of the computation admitted per query loop. */
     private double computationSeconds;
 
+    private ComputationLoad computation = ComputationLoad.NONE;
+
     /** The one query of a new template that is foreground, so that the template is measured at any load. */
     private @Nullable Ticket probe;
 
-    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, false);
+    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, false, 0);
     private int nodeCount = 1;
 
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
@@ -239,6 +250,7 @@ final class AdmissionPolicy {
         probe = ticket.equals(probe) ? null : probe;
         if (isIdle()) {
             computationSeconds = 0;
+            computation = ComputationLoad.NONE;
         }
     }
 
@@ -248,9 +260,7 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), seconds);
         throttledRate.addSample(intervalThrottledWork / seconds, seconds);
         intervalThrottledWork = 0;
-        computationSeconds = Math.max(
-                0,
-                Math.min(computationSeconds, 2 * MAX_COMPUTATION_SECONDS_PER_LOOP) - MAX_COMPUTATION_SHARE * seconds);
+        recordComputation();
         boolean isSaturated =
                 sample.utilization() >= SATURATED_UTILIZATION || sample.delaySeconds() >= getTargetDelaySeconds();
         for (Ticket ticket : inFlight.getTickets()) {
@@ -313,6 +323,17 @@ final class AdmissionPolicy {
         return Math.max(MIN_THROTTLED_SHARE * getWindowRate(), unusedRate * window.getHeadroom());
     }
 
+    /** The bucket forgets a large backlog only once no running query is expected to compute it. */
+    private void recordComputation() {
+        double remainingSeconds = inFlight.getTickets().stream()
+                .mapToDouble(Ticket::getRemainingComputationSeconds)
+                .sum();
+        double maxSeconds = Math.max(2 * MAX_COMPUTATION_SECONDS_PER_LOOP, remainingSeconds / queryLoopCount);
+        computationSeconds = Math.max(
+                0, Math.min(computationSeconds, maxSeconds) - MAX_COMPUTATION_SHARE * sample.intervalSeconds());
+        computation = ComputationLoad.measureTickets(inFlight.getTickets(), sample, queryLoopCount);
+    }
+
     private Ticket createTicket(Submission submission) {
         Ticket ticket = new Ticket(submission, getTemplate(submission));
         ticket.isBackground = ticket.isVeryLarge()
@@ -322,7 +343,7 @@ final class AdmissionPolicy {
     }
 
     private @Nullable Refusal findRefusal(Ticket ticket) {
-        if (ticket.isComputeBound() && computationSeconds >= MAX_COMPUTATION_SECONDS_PER_LOOP) {
+        if (exceedsComputationLimit(ticket)) {
             return Refusal.COMPUTATION;
         }
         if (ticket.isBackground
@@ -331,6 +352,25 @@ final class AdmissionPolicy {
             return Refusal.NO_SPARE_CAPACITY;
         }
         return getBucket(ticket).findRefusal();
+    }
+
+    private boolean exceedsComputationLimit(Ticket ticket) {
+        if (ticket.isComputeBound()) {
+            return computationSeconds >= MAX_COMPUTATION_SECONDS_PER_LOOP
+                    || computation.isContended(MAX_COMPUTING_QUERIES_PER_LOOP)
+                    || computation.awaitsParsers()
+                    || (ticket.template.isComputationAssumed(ticket.submission.user())
+                            && countActiveQueries(ticket.template) >= MAX_COMPUTING_QUERIES_PER_LOOP * queryLoopCount);
+        }
+        return ticket.isBackground
+                && ticket.template.isNew()
+                && computation.isContended(MAX_COMPUTING_QUERIES_PER_LOOP_FOR_NEW_TEMPLATE);
+    }
+
+    private long countActiveQueries(QueryTemplate template) {
+        return inFlight.getTickets().stream()
+                .filter(ticket -> ticket.template.equals(template) && !ticket.isAwaitingPod())
+                .count();
     }
 
     /** While the cluster as a whole is full, a peer's room is gone before its report arrives. */

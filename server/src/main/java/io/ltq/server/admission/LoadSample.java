@@ -8,6 +8,7 @@ package io.ltq.server.admission;
  * @param memoryUtilization the used share of the memory for running queries
  * @param poolDelayedQueryCount see {@link LoadSources#poolDelayedQueryCount}
  * @param hasPoolBacklog whether {@link LoadSources#backlogExtent} reports any backlog
+ * @param parserWaitingCount the mean number of queries whose bodies waited for a thread
  */
 record LoadSample(
         double intervalSeconds,
@@ -15,4 +16,5 @@ record LoadSample(
         double delaySeconds,
         double memoryUtilization,
         int poolDelayedQueryCount,
-        boolean hasPoolBacklog) {}
+        boolean hasPoolBacklog,
+        double parserWaitingCount) {}

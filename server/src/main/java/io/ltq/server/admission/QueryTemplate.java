@@ -76,6 +76,13 @@ final class QueryTemplate {
         return costsByUser.getOrDefault(user, typicalCost);
     }
 
+    /** Returns whether the computation predicted for {@code user} is that of {@link #LARGE_COST}, and may be far too little. */
+    boolean isComputationAssumed(String user) {
+        return costsByUser.size() <= 1
+                && !costsByUser.containsKey(user)
+                && typicalCost.computationSeconds() >= LARGE_COST.computationSeconds();
+    }
+
     /** Returns true until an instance has ended that was not very large. */
     boolean isNew() {
         return isNew;

@@ -53,6 +53,7 @@ final class QueueMonitor {
     private final List<QueryLoop> queryLoops;
     private final Map<String, Queue> queues = new LinkedHashMap<>();
     private final LongSupplier nanoClock;
+    private double parserWaitingCount;
     private long parserWaitNanos;
     private long parserWaitSampledAtNanos;
 
@@ -104,6 +105,11 @@ final class QueueMonitor {
         return maxDelaySeconds;
     }
 
+    /** Returns the mean number of queries whose bodies waited for a thread in the latest sampling interval. */
+    synchronized double getParserWaitingCount() {
+        return parserWaitingCount;
+    }
+
     synchronized ScheduledExecutorService selectEventLoop() {
         QueryLoop selected = Collections.min(
                 queryLoops,
@@ -123,11 +129,11 @@ final class QueueMonitor {
     /** The growth of the summed waits per unit of time is the mean number of queries that wait. */
     private double sampleBodyDelaySeconds(long newWaitNanos) {
         long nowNanos = nanoClock.getAsLong();
-        double waitingCount =
+        parserWaitingCount =
                 (double) (newWaitNanos - parserWaitNanos) / (double) Math.max(1, nowNanos - parserWaitSampledAtNanos);
         parserWaitNanos = newWaitNanos;
         parserWaitSampledAtNanos = nowNanos;
-        return SECONDS_PER_QUERY_AWAITING_PARSER * waitingCount / queryLoops.size();
+        return SECONDS_PER_QUERY_AWAITING_PARSER * parserWaitingCount / queryLoops.size();
     }
 
     private ExecutorProbe createProbe(Executor executor) {

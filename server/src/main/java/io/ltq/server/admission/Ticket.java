@@ -18,6 +18,11 @@ final class Ticket {
     /** The work that the query is expected to cause in all. */
     private volatile double expectedWork;
 
+    private double takenComputationSeconds;
+
+    /** The value of {@link #unsaturatedSeconds} when the query last computed, or 0. */
+    private double lastComputationTimeSeconds;
+
     Ticket(Submission submission, QueryTemplate template) {
         this.submission = submission;
         this.template = template;
@@ -29,6 +34,23 @@ final class Ticket {
         usage = newUsage;
         template.recordRunningQuery(usage, unsaturatedSeconds);
         expectedWork = Math.max(predictWork(), usage.getKnownWork());
+    }
+
+    /** Returns the computation since the previous call. */
+    double takeComputationSeconds() {
+        double seconds = Math.max(0, usage.computationSeconds() - takenComputationSeconds);
+        takenComputationSeconds += seconds;
+        lastComputationTimeSeconds = seconds > 0 ? unsaturatedSeconds : lastComputationTimeSeconds;
+        return seconds;
+    }
+
+    double getRemainingComputationSeconds() {
+        return Math.max(0, expectedCost.computationSeconds() - usage.computationSeconds());
+    }
+
+    /** Returns whether the query has not computed for so long, on an unsaturated node, that it must wait for a slow pod. */
+    boolean isAwaitingPod() {
+        return unsaturatedSeconds - lastComputationTimeSeconds >= QueryTemplate.OBSERVATION_SECONDS;
     }
 
     long getExpectedWork() {

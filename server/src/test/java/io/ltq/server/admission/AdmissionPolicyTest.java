@@ -60,13 +60,13 @@ class AdmissionPolicyTest {
         float initialSize = policy.createReport().windowSize();
         LoadReport report = new LoadReport(0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
-                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false), List.of(report)));
+                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false, 0), List.of(report)));
         assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);
     }
 
     @Test
     void reportsValidLoadAfterEmptyInterval() {
-        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false), List.of());
+        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false, 0), List.of());
         recordSample(0.1, 0, 0);
         assertThat(LoadReport.decodeBytes(policy.createReport().encodeBytes())).isNotNull();
     }
@@ -79,7 +79,7 @@ class AdmissionPolicyTest {
         IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("alice")));
         assertThat(hasRoom(createSubmission("alice"))).isTrue();
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true, 0), List.of());
 
         assertThat(policy.findRefusal(createSubmission("alice"))).isEqualTo(Refusal.NO_SPARE_CAPACITY);
         assertThat(hasRoom(createSubmission("bob"))).isTrue();
@@ -100,6 +100,99 @@ class AdmissionPolicyTest {
         assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isFalse();
         assertThat(IntStream.range(0, 200).allMatch(index -> tryAdmitQuery("later-" + index) != null))
                 .isEqualTo(expectedAllAdmitted);
+    }
+
+    @Test
+    void admitsFewComputationsOfUnknownCost() {
+        policy.recordUsage(policy.admitQuery(createSubmission("first")), new QueryUsage(1, 0, 0, 0.02));
+
+        assertThat(countAdmittedQueries(index -> createSubmission("later-" + index)))
+                .isOne();
+    }
+
+    @Test
+    void boundsRunningComputationsWhoseCostIsUnderestimated() {
+        Ticket measured = policy.admitQuery(createSubmission("measured"));
+        policy.recordUsage(measured, new QueryUsage(1, 0, 0, 0.1));
+        policy.releaseTicket(measured, false);
+        List<Ticket> running = new ArrayList<>(List.of(policy.admitQuery(createSubmission("first"))));
+        for (int step = 0; step < 50; step++) {
+            double shareSeconds = 0.1 / running.size();
+            running.forEach(ticket -> policy.recordUsage(
+                    ticket, new QueryUsage(1, 0, 0, ticket.usage.computationSeconds() + shareSeconds)));
+            recordSample(0.5, 0, 0);
+            for (Ticket ticket; (ticket = tryAdmitQuery("user-" + running.size())) != null; ) {
+                running.add(ticket);
+            }
+        }
+
+        assertThat(running).hasSizeLessThan(10);
+    }
+
+    @Test
+    void awaitsEstimateWithTwoUnobservedQueriesPerLoop() {
+        tryAdmitQuery("alice");
+        assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isFalse();
+        tryAdmitQuery("bob");
+        assertThat(policy.isAwaitingEstimate(createSubmission("later"))).isTrue();
+    }
+
+    @Test
+    void admitsComputationOfUnknownCostBesideQueriesThatWaitForPods() {
+        for (String user : List.of("alice", "bob")) {
+            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(1, 1, 0, 0.02));
+        }
+        recordSample(0.1, 0, 0);
+        assertThat(hasRoom(createSubmission("carol"))).isFalse();
+
+        IntStream.range(0, 25).forEach(index -> recordSample(0.1, 0, 0));
+
+        assertThat(hasRoom(createSubmission("carol"))).isTrue();
+    }
+
+    @Test
+    void chargesWholeExpectedComputationUntilQueryEnds() {
+        runQuery("alice", new QueryUsage(8, 0, 0, 5));
+        runQuery("bob", new QueryUsage(8, 0, 0, 5));
+        policy.admitQuery(new Submission("reader", 1, 50_000, 100_000));
+        Ticket ticket = tryAdmitQuery("carol");
+
+        IntStream.range(0, 30).forEach(index -> recordSample(0.1, 0, 0));
+        assertThat(policy.findRefusal(createSubmission("dave"))).isEqualTo(Refusal.COMPUTATION);
+
+        policy.releaseTicket(ticket, true);
+        IntStream.range(0, 5).forEach(index -> recordSample(0.1, 0, 0));
+        assertThat(hasRoom(createSubmission("dave"))).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,", "1, COMPUTATION"})
+    void refusesComputationWhileComputingQueriesWaitForParsers(double waitingCount, Refusal expectedRefusal) {
+        runQuery("first", new QueryUsage(8, 0, 0, 0.02));
+        for (String user : List.of("alice", "bob")) {
+            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, 0.01));
+        }
+
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, waitingCount), List.of());
+
+        assertThat(policy.findRefusal(createSubmission("carol"))).isEqualTo(expectedRefusal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,", "4, COMPUTATION"})
+    void refusesNewTemplateButNotKnownOneWhileManyQueriesCompute(int computingCount, Refusal expectedRefusal) {
+        runQuery("first", new QueryUsage(8, 0, 0, 0));
+        for (int index = 1; index <= computingCount; index++) {
+            policy.recordUsage(
+                    tryAdmitQuery(new Submission("user-" + index, index, 50_000, 10_000)),
+                    new QueryUsage(1, 0, 0, 0.025));
+        }
+
+        recordSample(0.5, 0, 0);
+
+        assertThat(policy.findRefusal(new Submission("later", 100, 50_000, 10_000)))
+                .isEqualTo(expectedRefusal);
+        assertThat(hasRoom(createSubmission("later"))).isTrue();
     }
 
     @Test
@@ -244,7 +337,7 @@ class AdmissionPolicyTest {
 
     @Test
     void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
-        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false);
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false, 0);
         AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
         policy.recordSample(sample, List.of(peer.createReport()));
         assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
@@ -270,7 +363,7 @@ class AdmissionPolicyTest {
         runQuery("first", QueryUsage.NONE);
         IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
 
-        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false), List.of());
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false, 0), List.of());
 
         assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
     }
@@ -281,7 +374,7 @@ class AdmissionPolicyTest {
         double initialRate = limited.getWindowRate();
 
         IntStream.range(0, 100)
-                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false), List.of()));
+                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, 0), List.of()));
 
         assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
@@ -386,7 +479,7 @@ class AdmissionPolicyTest {
     }
 
     private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
-        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false), List.of());
+        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false, 0), List.of());
     }
 
     private static Submission createSubmission(String user) {

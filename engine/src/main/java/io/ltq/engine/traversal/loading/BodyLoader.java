@@ -40,6 +40,8 @@ final class BodyLoader {
     private final ParserPool pool;
     private final ParserPool.Client poolClient;
     private final IndexedDocumentReader indexReader;
+    private long totalBodyBytes;
+    private long maxBodyBytes;
 
     BodyLoader(
             LoaderResources resources,
@@ -61,7 +63,13 @@ final class BodyLoader {
 
     /** The listener receives the outcome now, when the parser's batch is finished, or from a later task. */
     void loadBody(int documentIndex, SourceDocument source, DocumentOutcome.Read outcome) {
+        totalBodyBytes += source.body().length;
+        maxBodyBytes = Math.max(maxBodyBytes, source.body().length);
         parseBody(new Body(documentIndex, source, outcome, 0));
+    }
+
+    long getBodyBytesExceptLargest() {
+        return totalBodyBytes - maxBodyBytes;
     }
 
     boolean hasTriplesToCopy() {

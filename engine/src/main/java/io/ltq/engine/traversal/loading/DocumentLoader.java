@@ -171,6 +171,11 @@ public final class DocumentLoader {
         return bodyLoader.takeParserCpuNanos();
     }
 
+    /** Returns the total size of the bodies that no owner has parsed, without the largest. */
+    public long getBodyBytesExceptLargest() {
+        return bodyLoader.getBodyBytesExceptLargest();
+    }
+
     public void updateDeadline(long deadlineNanos) {
         session.updateDeadline(deadlineNanos);
     }
