@@ -367,8 +367,8 @@ final class AdmissionPolicy {
                 && computation.isContended(MAX_COMPUTING_QUERIES_PER_LOOP_FOR_NEW_TEMPLATE);
     }
 
-    private long countActiveQueries(QueryTemplate template) {
-        return inFlight.getTickets().stream()
+    private int countActiveQueries(QueryTemplate template) {
+        return (int) inFlight.getTickets().stream()
                 .filter(ticket -> ticket.template.equals(template) && !ticket.isAwaitingPod())
                 .count();
     }
