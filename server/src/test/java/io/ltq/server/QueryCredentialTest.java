@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +142,23 @@ class QueryCredentialTest {
 
         assertThat(cluster.pods.updatedCredentials).isEmpty();
         assertThat(cluster.getClaimCount(queryId)).isZero();
+    }
+
+    @Test
+    void acceptsARenewalWithTheSameWebIdAndAnotherSubject() {
+        List<PodCredential> credentials = Stream.of("first-client", "second-client")
+                .map(subject -> cluster.issuer.signClaims(
+                        claims -> claims.subject(subject).claim("webid", "https://alice.invalid/#me")))
+                .<PodCredential>map(PodCredential.Bearer::new)
+                .toList();
+        OpenStream stream = executor.client().withToken(null).startHeldQuery(credentials.get(0));
+
+        anonymousClient
+                .withPodCredential(credentials.get(0))
+                .resumeQuery(stream.getQueryId(), 3, credentials.get(1))
+                .close();
+
+        assertThat(cluster.pods.updatedCredentials).containsExactly(credentials.get(1));
     }
 
     @Test

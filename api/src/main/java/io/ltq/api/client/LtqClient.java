@@ -10,6 +10,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStatus;
 import io.ltq.api.QueryStream;
 import io.ltq.api.RowPage;
+import io.ltq.api.TokenClaims;
 import io.ltq.api.client.RetryingTransport.Call;
 import io.ltq.api.client.RetryingTransport.CallKind;
 import java.io.OutputStream;
@@ -274,7 +275,10 @@ public final class LtqClient {
             if (sentCredential instanceof PodCredential.Bearer sent
                     && current instanceof PodCredential.Bearer renewed) {
                 TokenClaims claims = TokenClaims.parseToken(sent.token());
-                if (claims.isKnownUnexpired() && claims.hasSameUser(TokenClaims.parseToken(renewed.token()))) {
+                if (claims.findExpiryMillis().orElse(0) > System.currentTimeMillis()
+                        && Objects.equals(
+                                claims.findUser(),
+                                TokenClaims.parseToken(renewed.token()).findUser())) {
                     return sent;
                 }
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.nimbusds.jose.util.Base64URL;
+import io.ltq.api.TokenClaims;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.http.HeaderField;

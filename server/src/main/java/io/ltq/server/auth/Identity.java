@@ -3,7 +3,7 @@ package io.ltq.server.auth;
 import com.google.common.hash.Hashing;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
-import io.ltq.fetch.credential.TokenClaims;
+import io.ltq.api.TokenClaims;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.ltq.server.directory;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.TokenClaims;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
-import io.ltq.fetch.credential.TokenClaims;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

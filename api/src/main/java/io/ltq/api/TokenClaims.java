@@ -1,9 +1,7 @@
-package io.ltq.fetch.credential;
+package io.ltq.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.ltq.api.Json;
-import io.ltq.api.PodCredential;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -38,13 +36,11 @@ public final class TokenClaims {
         return parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
     }
 
-    /** Returns the claims {@code iss}, {@code webid} and {@code sub}, or null if the token names no user. */
+    /** Returns {@code iss} with {@code webid}, or else with {@code sub}; null if the token names no user. */
     public @Nullable List<String> findUser() {
-        String webId = claims.path("webid").asText();
-        String subject = claims.path("sub").asText();
-        return webId.isEmpty() && subject.isEmpty()
-                ? null
-                : List.of(claims.path("iss").asText(), webId, subject);
+        String subject =
+                claims.path(claims.hasNonNull("webid") ? "webid" : "sub").asText();
+        return subject.isEmpty() ? null : List.of(claims.path("iss").asText(), subject);
     }
 
     /** Returns {@code iat} in epoch milliseconds. */
