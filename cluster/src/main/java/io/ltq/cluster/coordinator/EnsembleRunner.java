@@ -15,6 +15,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,8 +112,12 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
         try {
             // A leader confirms a write once it is logged here, which precedes its application to the database.
             long loggedZxid = peer.getTxnFactory() instanceof SyncingSnapshotLog log ? log.getLastSyncedZxid() : -1;
-            ReplicaStatus status = new ReplicaStatus(
-                    peer.getCurrentEpoch(), Math.max(loggedZxid, database.getDataTreeLastProcessedZxid()), voting);
+            long zxid = Math.max(loggedZxid, database.getDataTreeLastProcessedZxid());
+            long epoch = peer.getCurrentEpoch();
+            // Until an epoch's first write, its leader has the epoch's start as its zxid, and a follower an earlier
+            // one.
+            ReplicaStatus status =
+                    new ReplicaStatus(epoch, zxid < 0 ? zxid : Math.max(zxid, ZxidUtils.makeZxid(epoch, 0)), voting);
             return isStable.getAsBoolean() ? status : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
