@@ -113,7 +113,8 @@ final class Http1Connection extends PodConnection {
     @Override
     void closeIfIdle() {
         if (!hasOpenRequest) {
-            channel.close();
+            // A slow reader may not have the last response yet.
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 }
