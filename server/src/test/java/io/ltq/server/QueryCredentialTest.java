@@ -145,6 +145,18 @@ class QueryCredentialTest {
     }
 
     @Test
+    void refusesARenewalWithTheCredentialsOfAnotherClient() {
+        PodCredential alice = new PodCredential.ClientCredentials("https://id.invalid", "alice", "secret");
+        PodCredential bob = new PodCredential.ClientCredentials("https://id.invalid", "bob", "secret");
+        String queryId = executor.client().withToken(null).startHeldQuery(alice).getQueryId();
+
+        assertThatThrownBy(() -> anonymousClient.withPodCredential(alice).resumeQuery(queryId, 3, bob))
+                .hasMessageContaining("another user");
+
+        assertThat(cluster.pods.updatedCredentials).isEmpty();
+    }
+
+    @Test
     void acceptsARenewalWithTheSameWebIdAndAnotherSubject() {
         List<PodCredential> credentials = Stream.of("first-client", "second-client")
                 .map(subject -> cluster.issuer.signClaims(

@@ -45,8 +45,12 @@ public record Identity(
                 CREDENTIAL_PREFIX + keyHash + " " + hashValue(tokenUser != null ? tokenUser : dpop.token()));
     }
 
-    /** Returns whether both credentials are JWTs that name their users, and those differ. */
+    /** Returns whether the credentials are JWTs of different users, or name different clients. */
     public static boolean haveDifferentUsers(@Nullable PodCredential first, @Nullable PodCredential second) {
+        if (first instanceof PodCredential.ClientCredentials client
+                && second instanceof PodCredential.ClientCredentials other) {
+            return !client.issuer().equals(other.issuer()) || !client.clientId().equals(other.clientId());
+        }
         List<String> firstUser = TokenClaims.parseCredential(first).findUser();
         List<String> secondUser = TokenClaims.parseCredential(second).findUser();
         return firstUser != null && secondUser != null && !firstUser.equals(secondUser);
