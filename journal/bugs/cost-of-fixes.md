@@ -2,7 +2,7 @@
 
 6a36ad67 (0.2.0) and 783030c8 alternated three times on one machine with 32 cores (AMD EPYC) and JDK 25. Each run was
 `benchmarks/overload/run DIR 80:75:25` and then `ltq verify`: five nodes of four pinned cores, offered 80 homepages a second,
-without `--direct-origin`. The few fixes after 783030c8 were not measured.
+without `--direct-origin`. The 46 commits to the code from there to 9a765811, which include new limits in admission, were not measured.
 
 | Commit | Served per second | `busy`, % | µs per document | First result, p99 ratio | 90% of rows | End |
 | --- | --- | --- | --- | --- | --- | --- |
