@@ -54,7 +54,7 @@ Worst first. None of these changed in 0.3.0.
 
 | Subject | State |
 | --- | --- |
-| `HotPodTest` under load | Unchanged, and it still fails on shared cores. The known cause is that tasks wait for a core, so admission refuses as it should. CI runs the system tests alone. Nothing separates that cause from a slower node, and 0.3.0 [probably costs some throughput](../bugs/cost-of-fixes.md) |
+| `HotPodTest` under load | Unchanged, and it still fails on shared cores. The known cause is that tasks wait for a core, so admission refuses as it should. CI runs the system tests alone. Nothing separates that cause from a slower node |
 | `blamesNoPodForDelaysOverHttp1` | Unchanged, and the cause is not proven. Only [a stall of the simulator](../fetch-timeouts.md) reproduced it. A second candidate is now fixed: the simulator could close an idle HTTP/1.1 connection before it had sent the last response |
 | The simulation omits the HTTP API, TLS, DNS, ZooKeeper and BookKeeper | Unchanged. Only the fault tests and the scripts on real processes cover them |
 | `VolatileDisk` reverts no directory operation | Unchanged, so a missing sync of a directory fails no test |
