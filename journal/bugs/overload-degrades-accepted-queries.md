@@ -1,4 +1,4 @@
-# A burst of costly queries slowed the accepted ones instead of getting `busy` (partly fixed)
+# A burst of costly queries slowed the accepted ones instead of getting `busy`
 
 **Found by** an independent test of load, run by a model. Scripts: `load-costly-join-burst`, `load-large-document-burst`.
 
