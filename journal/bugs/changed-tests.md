@@ -1,8 +1,10 @@
 # Existing tests that the fixes of 0.3.0 changed
 
-**Checked by** an independent review, run by a model that wrote none of the fixes. It read every test and fixture that lost
-lines between 6a36ad67 and b1da211b, and both replaced scripts, for a looser limit, timing, workload, seed or assertion. It ran
-only what it restored.
+**Checked by** two independent reviews, run by models that wrote none of the fixes. They read every test and fixture that lost
+lines between 6a36ad67 and 9a765811, and every replaced script, for a looser limit, timing, workload, seed or assertion. The first ran
+only what it restored, and the second ran nothing. [weakened-tests.md](../leads/weakened-tests.md) covers the earlier releases.
+
+## Up to b1da211b
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -30,3 +32,26 @@ only what it restored.
 | `RecordFormatTest` | Format version 3 | As strict |
 | `feed-app.test.ts` | Awaits the consent page's handlers | As strict |
 | `BoundCredentialTest`, `FormerOwnersTest`, `LogWorkload`, `LoopbackFixture`, `ModelCluster`, `ModelOwner`, `QueryRoutingTest`, `RawLedger`, `RenewingTokenSourceTest`, `RetentionTest`, `RunScorerTest`, `SimulatedCoordinator`, the simulation's `SimulatedNode`, `TestCluster`, `TestServer`, `pod-access.test.ts`, `record_data.py` | New signatures, options and imports | No check changed |
+
+## From b1da211b to 9a765811
+
+All other scripts of the independent tests that the review could compare with their originals are identical to them.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `.ci/reproductions` | A script that `passes` may exit with 2, without a verdict | **Weaker.** Any exception exits with 2, also when a node never becomes ready or a wait times out. So a regression can pass, and only `storage-power-loss-forgets-keys` shows the sync of keys. To restore it, remove `&& $exit_code -ne 2` |
+| `expectations.tsv` | `load-costly-join-burst` and `load-large-document-burst` left it as fixed | **Premature for the first,** which [failed one of three runs](overload-degrades-accepted-queries.md) with the fix. The second ran once. Both were `unsteady`, which never fails CI |
+| `expectations.tsv` | Other scripts of fixed bugs left it, or became `passes` | As strict or stricter. `faults-two-copy-log-blocks-resume` no longer runs in CI, and `LogMoveTest` checks the move but not the resume's delay |
+| `load-cold-keyed-queries.mjs` | Four processes send a quarter of the calls each | As strict: 800 calls a second for 15 s, the same nodes, tokens and distinct pods, and 1% beyond 2 s. The check for stalls covers all five processes. The clients start without a barrier, so the first moments can have a lower rate |
+| `faults-two-copy-log-blocks-resume.mjs` | The resume counts from its first row, not its first event | Stricter: the body of a 503 had counted as an event. The faults, the 400 seeds and the 8 s are the same, and no row at all fails |
+| `clients-shared-client-id-ends-grant.mjs` | No `Content-Type` without a body | As strict. It gave no verdict before |
+| The simulator's `Http1Connection` | An idle connection is closed after its last response is written | As strict: the close is as orderly as its contract says, and injected resets are unchanged. A healthy pod could cut a body. A client that never reads now keeps its connection. No test shows the change |
+| `LimitTest`, `PrivateDocumentTest` | The runaway pattern got a back reference | Needed, since it now has an answer. Same texts and assertions |
+| `pod-credentials.test.ts` | The repeated first token is unexpired | Narrower, but repeating an expired token was [the bug](repeated-submission-expired-token.md). Two new cases require the renewed one. Those can start a second query, which the README lists |
+| `console.test.ts` | Enters the token before it reads the history after a reload | Needed: listing a user's draft without the token was the bug. Same assertions, and a new test for the next user |
+| `AnswerVerifierTest`, and the verifier | A required extended profile may be `not_rdf` | Looser, following [the changed rule](required-preferences-file.md). New cases reject it on the path itself |
+| `EnsembleRunnerTest` | Epoch 0 instead of 1 | Needed: zxid 7 belongs to epoch 0, and [an earlier epoch's zxid is now raised](voting-reference-too-low.md). Same assertions, and a new test has two epochs |
+| `RepresentationTest` | Five requests instead of four | As strict: one for each representation, of which one is new |
+| `ResponseBudgetTest` | Two cases for decoded rows were rewritten | Both were added after b1da211b, for a budget that rows no longer share. The older cases lost no line |
+| `JsonAppenderTest`, `LtqClientTest`, `FunctionValuesTest`, `NonMemberTest` | More cases and assertions | Stricter |
+| `AdmissionPolicyTest`, admission's `SimulatedNode`, `FakePods`, `InMemoryLogStore`, `LogCluster`, `SigningPoolTest`, `TestCluster` | New signatures, and hooks whose defaults change nothing | No check changed |

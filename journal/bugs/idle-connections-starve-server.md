@@ -13,6 +13,6 @@
   idle connections after a second, which would make every burst connect again.
 - **Cost:** up to two more connections a second per pool, without a request, while new connections wait for slow pods. A server that hangs
   just after it has responded times out about a second later. Throughput was not measured.
-- **What remains, by reasoning:** a pool closes nothing if none of its own requests waits, so one node's idle connections can still hold all workers
-  while another node waits. The same holds if the listen backlog has no room for the probe.
+- **What remains:** a pool closes nothing if none of its own requests waits, so one node's idle connections can still hold all workers
+  while another node waits (`load-idle-connections-starve-other-node`). By reasoning, the same holds if the listen backlog has no room for the probe.
 - **Test:** `AcceptQueueTest`.

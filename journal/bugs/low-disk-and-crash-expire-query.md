@@ -11,4 +11,6 @@ Counting every missing node was rejected: one that was removed long ago would ke
 
 **Cost.** If logs have filled a disk and another node crashes, the earlier ledgers stay until a second node is writable.
 
+**What remains.** Two full disks without a missing node count toward the retention: `operator-two-full-disks-expire-query`.
+
 **Test.** `OutageDetectorTest.awaitsMissingNodeThatWouldCompleteAWriteQuorum`.

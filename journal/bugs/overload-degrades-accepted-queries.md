@@ -32,3 +32,5 @@ usually for at most 2 s.
 
 **Tests.** `AdmissionPolicyTest`, from `admitsFewComputationsOfUnknownCost` to `refusesNewTemplateButNotKnownOneWhileManyQueriesCompute`, and
 `QueryLifeCycleTest.reportsManyLargeBodiesAsComputeBound`.
+
+At 9a765811, on eight cores of its own, `load-costly-join-burst` passed 2 of 2 runs, and `load-large-document-burst` 1 of 1.

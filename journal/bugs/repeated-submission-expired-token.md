@@ -8,6 +8,6 @@
 
 **Fix.** An attempt repeats the first token only while that states an expiry that has not passed.
 
-**Cost.** Without an issuer, a lost response followed by the expiry, or by the renewal of a token that is no JWT, can start a second query, whose rows nobody reads.
+**Cost.** Without an issuer, a lost response followed by the expiry, or by the renewal of a token that is no JWT, can start a second query, whose rows nobody reads. `clients-expired-token-submits-twice` shows both with the Java client, which has the same rule.
 
 **Test.** `pod-credentials.test.ts`. Its case for the first token used expired ones, and now uses valid ones.

@@ -1,33 +1,18 @@
 // Promises P7, P10 and P17, and api.md: `failed` means that "the pod was asked and failed, never the engine".
 // Trigger: one query reads 200 pods of a plain HTTP/1.1 server that is behind Apache's prefork module with Debian's limit of 150 workers.
 // The control turns Apache's keep-alive off, so that the engine's idle connections hold no worker. Needs the program apache2.
-import { spawn } from 'node:child_process';
-import { chmodSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
-import { tmpdir } from 'node:os';
 import * as h from './harness.mjs';
+import { startApache } from './load-support.mjs';
 
 const POD_COUNT = Number(process.env.POD_COUNT ?? 200);
 const WORKER_COUNT = Number(process.env.WORKER_COUNT ?? 150);
 const RESPONSE_DELAY_MS = 300;
 const QUERY_COUNT = 3;
 
-async function startApache(origin, backendOrigin) {
-  const directory = mkdtempSync(`${tmpdir()}/ltq-apache-`);
-  chmodSync(directory, 0o755);
-  const modules = ['mpm_prefork', 'authz_core', 'proxy', 'proxy_http'].map(name => `LoadModule ${name}_module /usr/lib/apache2/modules/mod_${name}.so`);
-  const workerLimits = ['StartServers', 'MaxSpareServers', 'MaxRequestWorkers'].map(name => `${name} ${WORKER_COUNT}`);
-  writeFileSync(`${directory}/httpd.conf`, [...modules, ...workerLimits, `ServerRoot ${directory}`, `DefaultRuntimeDir ${directory}`, 'PidFile httpd.pid', 'ErrorLog error.log',
-    'ServerName localhost', 'User nobody', 'Group nogroup', `Listen ${new URL(origin).host}`, `KeepAlive ${h.IS_CONTROL ? 'Off' : 'On'}`, `ProxyPass / ${backendOrigin}/`, ''].join('\n'));
-  // Apache signals its whole process group when it stops, so it gets its own.
-  const apache = spawn('/usr/sbin/apache2', ['-f', `${directory}/httpd.conf`, '-DFOREGROUND'], { stdio: 'inherit', detached: true });
-  h.addCleanup(() => { apache.kill('SIGTERM'); rmSync(directory, { recursive: true, force: true }); });
-  await h.waitUntil(async () => (await h.callApi(`${origin}/ready`)).status === 200, 20_000, 'Apache to serve');
-}
-
 await h.runScenario(async () => {
   const [origin, backendOrigin] = [1, 2].map(h.getPodOrigin);
   const backend = await h.startServer(backendOrigin, (request, response) => setTimeout(() => h.sendTurtle(response, '<#it> <urn:x:value> 1 .'), RESPONSE_DELAY_MS));
-  await startApache(origin, backendOrigin);
+  await startApache(origin, backendOrigin, { workerCount: WORKER_COUNT, hasKeepAlive: !h.IS_CONTROL });
   const cluster = await h.startCluster();
   const violations = [];
   for (let queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {

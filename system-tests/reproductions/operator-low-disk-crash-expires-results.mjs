@@ -1,10 +1,8 @@
 // Promises B3, P73 and failures.md: "The time in which a query awaits missing nodes ... does not count toward its retention."
 // Trigger: one of three nodes has little free space (a tmpfs in a private mount namespace) while another is down for longer than the retention.
 // In the control, that node is stopped instead, which is the worse fault.
-import { execFileSync } from 'node:child_process';
-import { mkdirSync, rmSync, statfsSync } from 'node:fs';
 import * as h from './harness.mjs';
-import { createDeployment, enterNamespaces, getOriginOptions, logStep, retryUnavailable, startChainPod } from './operator-support.mjs';
+import { createDeployment, enterNamespaces, fillDisk, freeDisk, getOriginOptions, logStep, mountSmallDisk, retryUnavailable, startChainPod } from './operator-support.mjs';
 
 const RETENTION_SECONDS = 20;
 const OUTAGE_MS = 65_000;
@@ -14,10 +12,7 @@ await h.runScenario(async () => {
   const chain = {};
   const createRequest = await startChainPod(chain);
   const deployment = createDeployment({ nodeOptions: [...getOriginOptions(), '--retention', `${RETENTION_SECONDS}s`, '--drain-timeout', '1s'] });
-  const disk = `${deployment.directory}/node-2`;
-  mkdirSync(disk);
-  execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=500m', 'tmpfs', disk]);
-  h.addCleanup(() => execFileSync('umount', ['--lazy', disk]));
+  mountSmallDisk(`${deployment.directory}/node-2`);
   await deployment.startCoordinators();
   const nodes = await deployment.startNodes(3);
   await deployment.waitUntilSafeToStop(nodes[0]);
@@ -29,10 +24,7 @@ await h.runScenario(async () => {
   if (h.IS_CONTROL) {
     await h.killMember(nodes[2]);
   } else {
-    // The reserve of a small disk is a fifth of its size, here 100 MiB.
-    const { bavail, bsize } = statfsSync(disk);
-    execFileSync('fallocate', ['-l', String(bavail * bsize - 70 * 2 ** 20), `${disk}/other-data`]);
-    await h.waitUntil(() => nodes[2].readLog().includes('to LOW'), 10_000, 'n2 to report low space');
+    await fillDisk(nodes[2]);
     await h.sleep(2000);
   }
   await h.killMember(nodes[0]);
@@ -43,7 +35,7 @@ await h.runScenario(async () => {
   logStep('last resume while n0 is down:', waitingResponse.status, waitingResponse.end?.status ?? waitingResponse.json?.detail);
   if (waitingResponse.end) return [];
 
-  rmSync(`${disk}/other-data`, { force: true });
+  freeDisk(nodes[2]);
   await Promise.all((h.IS_CONTROL ? [0, 2] : [0]).map(index => h.waitUntilReady(deployment.startNode(index))));
   const response = await retryUnavailable(() => h.resumeQuery(nodes[1], query.id, query.rows.length), 30_000);
   logStep('resume after the return of n0:', response.status, response.end?.status ?? response.json?.detail);
