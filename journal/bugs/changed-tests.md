@@ -49,7 +49,7 @@ All other scripts of the independent tests that the review could compare with th
 | `LimitTest`, `PrivateDocumentTest` | The runaway pattern got a back reference | Needed, since it now has an answer. Same texts and assertions |
 | `pod-credentials.test.ts` | The repeated first token is unexpired | Narrower, but repeating an expired token was [the bug](repeated-submission-expired-token.md). Two new cases require the renewed one. Those can start a second query, which the README lists |
 | `console.test.ts` | Enters the token before it reads the history after a reload | Needed: listing a user's draft without the token was the bug. Same assertions, and a new test for the next user |
-| `AnswerVerifierTest`, and the verifier | A required extended profile may be `not_rdf` | Looser, following [the changed rule](required-preferences-file.md). New cases reject it on the path itself |
+| `AnswerVerifierTest`, and the verifier | A required extended profile may be `not_rdf` | Looser, following [the changed rule](required-preferences-file.md). New cases reject it on the path itself. [Since restored](required-profile-not-rdf.md) |
 | `EnsembleRunnerTest` | Epoch 0 instead of 1 | Needed: zxid 7 belongs to epoch 0, and [an earlier epoch's zxid is now raised](voting-reference-too-low.md). Same assertions, and a new test has two epochs |
 | `RepresentationTest` | Five requests instead of four | As strict: one for each representation, of which one is new |
 | `ResponseBudgetTest` | Two cases for decoded rows were rewritten | Both were added after b1da211b, for a budget that rows no longer share. The older cases lost no line |

@@ -17,13 +17,13 @@ each document is required, and the strongest reason decides, whatever the order 
 | `not_rdf`, `blocked_address`, outside `within` | error | hint | hint |
 
 A hint stands where no repetition of the query would find a link, and where an error would hit ordinary users: every preferences file is denied to all but its owner.
-That narrows the contract's text. The verifier follows the same table.
+That narrowed the contract's text, so [a later fix](required-profile-not-rdf.md) replaced this table.
 
 **The first version** failed on `credential_withheld` and `blocked_address`, which last as long as a denial, and gave up on a profile outside `within` although a redirect
 could still reach it. An independent test by a model found both: `answers-required-fails-on-withheld-preferences`, `answers-required-skips-redirect-target`.
 
 **Not chosen.** An error only if the path finds no link elsewhere: users without a block list would get none of their answers, and a second list would still be missed.
 
-**Cost.** An owner who is not signed in, or whose extended profile is served as HTML, gets only the hint. A link in any other document that `solid` happens to read is not required.
+**Cost.** An owner who is not signed in gets only the hint. A link in any other document that `solid` happens to read is not required.
 
-**Tests.** `RequiredDocumentsTest`, `AnswerVerifierTest.acceptsExtendedProfileThatIsNotRdfUnlessPathEntersIt`.
+**Tests.** `RequiredDocumentsTest`.

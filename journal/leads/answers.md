@@ -15,7 +15,7 @@ The finds were last run at 45b5a604. The runs below were at ffc49d3a or d32b9b29
 ## Regressions that the contract or the journal accepts, and that deserve a decision
 
 - **`required` fails every query of a user whose profile has `foaf:isPrimaryTopicOf` an HTML page** (`not_rdf`), a common FOAF idiom. 6a36ad67 answered `complete` under `query` and `solid`. The example feed
-  uses `required`. A `denied` extended profile, or one outside `within`, should do the same (read only). **Fixed**, except that a denied one stays an error: [the decision](../bugs/required-preferences-file.md).
+  uses `required`. A `denied` extended profile, or one outside `within`, should do the same (read only). **Fixed**, except that a denied one stays an error: [the decision](../bugs/required-preferences-file.md). [Undone](../bugs/required-profile-not-rdf.md), since the contract demands the error.
 - `REPLACE` is unbound for patterns that match the empty string, such as `^(.*)$`, `\s*` and `[^/]*$`, as XPath says. They had values, and no hint names the cause. `xsd:integer` of a `gYear` is unbound too. **Kept:** the specification demands both, and the changelog has the steps.
 - `FILTER EXISTS { SELECT * { ... FILTER(sameTerm(?outer, ?b)) } }` no longer sees `?outer`, and loses its rows. **Kept:** by the contract, a variable that a subquery does not project is not the outer one. The changelog has the step.
 - An `application/activity+json` document with only an inline context now needs www.w3.org, and fails where that is blocked. **Kept:** Activity Streams demands that context, and without it the triples would be wrong. The changelog has the step.

@@ -30,7 +30,7 @@ An independent test, run by a model, on real processes on a loaded machine.
 - **A policy in the start options has no size check.** Only `updatePolicy` calls `validatePolicySize` (read only).
 - **An account switch between two `client_credentials` is not refused.** `haveDifferentUsers` compares only JWTs, and the README names only tokens that are no JWT (read only). [Fixed](../bugs/java-account-switch.md).
 - **`hasHadIssuer` starts from the options,** although the constructor has read the policy. A node whose join ends before its listener is added depends on a later view or request (read only; one attempt did not show it).
-- **A redirect target of `required` may get no role** if it is added later, by `lowerDepth`. `isTolerated` treats a null role as a profile (read only).
+- **A redirect target of `required` may get no role** if it is added later, by `lowerDepth`. `isTolerated` treats a null role as a profile (read only). No bug, but its test found [another](../bugs/required-redirect-depth.md).
 - **Not run:** `busy` after a silent peer, the cancellation of a query without a key, the TypeScript client, `VotingGuard` with old directories, occupied ports and TLS keys at a start, and mixed `--log-copies`.
 
 ## Changed tests
@@ -40,7 +40,7 @@ No existing unit test lost an assertion.
 | Change | Verdict |
 | --- | --- |
 | `pod-credentials.test.ts` gives the case of the first token valid tokens | Narrower, as the fix intends. Two new cases cover expired and opaque tokens. A retry after a renewal of an opaque token can now start a second query, and the journal's cost names only the expiry |
-| `ReachabilityVerifier`, behind `ltq verify` and the tests that use it | Less strict on purpose: it accepts an answer whose required extended profile is `not_rdf`. feed-api.md still makes that an error, as the journal admits |
+| `ReachabilityVerifier`, behind `ltq verify` and the tests that use it | Less strict on purpose: it accepts an answer whose required extended profile is `not_rdf`. feed-api.md still makes that an error, as the journal admits. [Since restored](../bugs/required-profile-not-rdf.md) |
 | `LogMoveTest`, `EnsembleRunnerTest` (131864be) | Only the setup changed |
 | `JsonAppenderTest`, `NonMemberTest` | Stricter |
 | `AnswerVerifierTest`, `InMemoryLogStore`, `FakePods`, `TestCluster` | New cases and hooks; existing cases are unchanged |

@@ -12,4 +12,4 @@ None was reproduced on real processes.
 - **Credentials.** A token request may go to any `token_endpoint`. A listed issuer at an address that the policy blocks is asked with the JVM's trust store, and its redirects are followed. Without sign-in, the server may accept another user's credential in a resume. The first two are **not bugs, by reading:** OpenID allows an endpoint on any origin, and the address guard and the pod limit apply to it; and the operator chose that issuer. The third was [shown and fixed](../bugs/java-account-switch.md).
 - **Clients.** A friend's document can forge a post's author in the feed app. Six browser streams to one host can block a cancellation or a renewal.
 - **Verifier.** It rejects `max_documents` from the early stop for memory or CPU time if the manifest has fewer URLs than `maxDocuments`. **Kept:** the record does not show a node's memory, so accepting that would pass any engine that stops early.
-- **Contract.** Three rules go beyond its text: `required` uses extended profiles under `solid` and `all`; either end of a path with `^` is its subject when it closes a cycle; and `max_documents` also labels that early stop. A fourth: [`required` tolerates an extended profile that is not RDF](../bugs/required-preferences-file.md).
+- **Contract.** Three rules go beyond its text: `required` uses extended profiles under `solid` and `all`; either end of a path with `^` is its subject when it closes a cycle; and `max_documents` also labels that early stop. A fourth, that `required` tolerated an extended profile that is not RDF, is [fixed](../bugs/required-profile-not-rdf.md).

@@ -102,7 +102,7 @@ public final class ReachabilityClosure {
         return termUrls.contains(url);
     }
 
-    /** Returns whether {@code url} is, after redirects, an extended profile of a term that was reached. */
+    /** Returns whether {@code url} is, after redirects, an extended profile that a reached term's own document links. */
     boolean isExtendedProfile(String url) {
         return extendedProfileUrls.contains(url);
     }
@@ -151,7 +151,9 @@ public final class ReachabilityClosure {
         while (!sourceUrls.isEmpty()) {
             String sourceUrl = sourceUrls.remove();
             List<String> profileUrls = listLinkedUrls(term, sourceUrl, Vocabulary.EXTENDED_PROFILE);
-            profileUrls.forEach(url -> extendedProfileUrls.add(documents.resolveRedirects(url)));
+            if (sourceUrl.equals(ownUrl)) {
+                profileUrls.forEach(url -> extendedProfileUrls.add(documents.resolveRedirects(url)));
+            }
             if (profileScope == ProfileScope.TRANSITIVE) {
                 Stream.concat(
                                 profileUrls.stream(),

@@ -44,10 +44,10 @@ public record TraversalScope(
     }
 
     private static boolean isUnavailable(ManifestEntry entry, ReachabilityClosure walk) {
-        if (entry.outcome() == Outcome.NOT_RDF || entry.reason() == Reason.BLOCKED_ADDRESS) {
-            return walk.isTermDocument(entry.url());
-        }
-        if (entry.outcome() == Outcome.DENIED || entry.reason() == Reason.CREDENTIAL_WITHHELD) {
+        if (entry.outcome() == Outcome.NOT_RDF
+                || entry.outcome() == Outcome.DENIED
+                || entry.reason() == Reason.BLOCKED_ADDRESS
+                || entry.reason() == Reason.CREDENTIAL_WITHHELD) {
             return walk.isTermDocument(entry.url()) || walk.isExtendedProfile(entry.url());
         }
         return entry.reason() != null;

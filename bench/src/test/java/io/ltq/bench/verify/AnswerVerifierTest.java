@@ -31,7 +31,7 @@ class AnswerVerifierTest {
                   <me> :post <p1>, <p2>, <old>; :blockList <blocked>;
                       <http://www.w3.org/2000/01/rdf-schema#seeAlso> <more> .
                   <p1> :date 1 . <p2> :date 2 . <old> :date 3 .""",
-            "more", "",
+            "more", "<me> <http://xmlns.com/foaf/0.1/isPrimaryTopicOf> <homepage> .",
             "p1", "<p1> :text 'one'; :city 'Graz' .",
             "p2", "<p2> :text 'two'; :city 'Linz' .",
             "p3", "<old> :text 'three'; :city 'Graz' .",
@@ -128,12 +128,16 @@ class AnswerVerifierTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            :blockList; me more% blocked;
-            :blockList; me more blocked%; lacks the required
-            <http://www.w3.org/2000/01/rdf-schema#seeAlso>; me more%; lacks the required
+            query; :blockList; me more blocked;
+            query; :blockList; me more% blocked; lacks the required
+            query; :blockList; me more blocked%; lacks the required
+            query; <http://www.w3.org/2000/01/rdf-schema#seeAlso>; me more%; lacks the required
+            solid; :blockList; me more% blocked; lacks the required
+            solid; :blockList; me more blocked homepage%;
             """)
-    void acceptsExtendedProfileThatIsNotRdfUnlessPathEntersIt(String required, String entries, String expectedDetail) {
-        manifest.put("required", required).putObject("reachability").put("rule", "query");
+    void rejectsAnswerIfRequiredDocumentOrItsExtendedProfileIsNotRdf(
+            String rule, String required, String entries, String expectedDetail) {
+        manifest.put("required", required).putObject("reachability").put("rule", rule);
 
         assertViolation(verifyAnswer("SELECT ?text { <me> :text ?text }", entries, "complete", ""), expectedDetail);
     }

@@ -193,12 +193,34 @@ class RequiredDocumentsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"QUERY, home, page", "DEMAND, page, page", "SOLID, private, private", "QUERY, outside, outside"})
+    @MethodSource("listUnavailableResponses")
+    void failsIfExtendedProfileIsUnavailable(FetchResult response, String expectedCause) {
+        web.putTurtle("me", "<me> :follows <ann> ; :blockList <blocks> ; " + IS_PRIMARY_TOPIC_OF + " <home> .");
+        web.putResponse("home", SimulatedWeb.createRedirect("page"));
+        web.putResponse("page", response);
+
+        for (Reachability.Rule rule : List.of(
+                Reachability.Rule.QUERY, Reachability.Rule.DEMAND, Reachability.Rule.SOLID, Reachability.Rule.ALL)) {
+            assertUnavailable(
+                    runQuery(createRequest(NAMES).setReachability(Reachability.ofRule(rule))),
+                    "page is unavailable: " + expectedCause);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SOLID, " + PREFERENCES_FILE + ", home, page",
+        "SOLID, " + PREFERENCES_FILE + ", private, private",
+        "SOLID, " + SEE_ALSO + ", profile-of-page, page",
+        "SOLID, " + SEE_ALSO + ", profile-of-private, private",
+        "QUERY, " + IS_PRIMARY_TOPIC_OF + ", outside, outside"
+    })
     void answersWithHintIfLinkedDocumentHasNoTriplesForReader(
-            Reachability.Rule rule, String linkedPath, String expectedPath) {
-        String predicate = linkedPath.equals("private") ? PREFERENCES_FILE : IS_PRIMARY_TOPIC_OF;
+            Reachability.Rule rule, String predicate, String linkedPath, String expectedPath) {
         web.putTurtle(
                 "me", "<me> :follows <ann>, <troll> ; :blockList <blocks> ; " + predicate + " <" + linkedPath + "> .");
+        web.putTurtle("profile-of-page", "<me> " + IS_PRIMARY_TOPIC_OF + " <page> .");
+        web.putTurtle("profile-of-private", "<me> " + SEE_ALSO + " <private> .");
         web.putResponse("home", SimulatedWeb.createRedirect("page"));
         web.putResponse("page", new FetchResult.NotRdf("text/html"));
         web.putResponse("private", new FetchResult.Denied(401));
@@ -217,27 +239,51 @@ class RequiredDocumentsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"page", "moved"})
-    void failsIfPathLaterEntersExtendedProfileThatIsNotRdf(String path) {
-        web.putTurtle(
-                "me", "<me> :follows <ann> ; :blockList <blocks> ; " + IS_PRIMARY_TOPIC_OF + " <home>, <moved> .");
+    void failsIfPathLaterEntersPreferencesFileThatIsNotRdf(String path) {
+        web.putTurtle("me", "<me> :follows <ann> ; :blockList <blocks> ; " + PREFERENCES_FILE + " <home>, <moved> .");
         web.putTurtle("blocks", "<blocks> :next <" + path + "> .");
         web.putResponse("home", SimulatedWeb.createRedirect("page"));
         web.putResponse("moved", SimulatedWeb.createRedirect("page"));
         web.putResponse("page", new FetchResult.NotRdf("text/html"));
 
         assertUnavailable(
-                runQuery(createRequest(NAMES).setRequired(":blockList/:next")), "page is unavailable: not_rdf");
+                runQuery(createRequest(NAMES)
+                        .setRequired(":blockList/:next")
+                        .setReachability(Reachability.ofRule(Reachability.Rule.SOLID))),
+                "page is unavailable: not_rdf");
+    }
+
+    /** The eleventh redirect from hop0 is deferred until the block list links to the middle of the chain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requiresTargetOfRedirectChainThatPathShortensLater(boolean isTargetRdf) {
+        web.putTurtle("me", "<me> :follows <ann> ; :blockList <hop0>, <blocks> .");
+        web.putTurtle("blocks", "<blocks> :next <hop5> .");
+        for (int hop = 0; hop < 11; hop++) {
+            web.putResponse("hop" + hop, SimulatedWeb.createRedirect("hop" + (hop + 1)));
+        }
+        web.putResponse("hop11", isTargetRdf ? SimulatedWeb.createTurtle("") : new FetchResult.NotRdf("text/html"));
+
+        QueryHandle query = runQuery(createRequest(NAMES).setRequired(":blockList/:next"));
+
+        if (isTargetRdf) {
+            assertThat(query.getTerminalEvent()).isInstanceOf(QueryEvent.End.class);
+            assertThat(Simulation.summarizeManifest(query)).containsEntry("hop11", "read");
+        } else {
+            assertUnavailable(query, "hop11 is unavailable: not_rdf");
+        }
     }
 
     @ParameterizedTest
     @CsvSource({
         "preferences, CREDENTIAL_WITHHELD, true",
         "preferences, BLOCKED_ADDRESS, true",
-        "home, BLOCKED_ADDRESS, true",
+        "home, BLOCKED_ADDRESS, false",
         "home, CREDENTIAL_WITHHELD, false",
         "blocks, BLOCKED_ADDRESS, false"
     })
-    void treatsWithheldCredentialAsDenialAndBlockedAddressAsOutOfScope(String path, Reason reason, boolean isAnswered) {
+    void toleratesWithheldCredentialAndBlockedAddressOnlyForPreferencesFile(
+            String path, Reason reason, boolean isAnswered) {
         web.putTurtle(
                 "me",
                 "<me> :follows <ann> ; :blockList <blocks> ; " + PREFERENCES_FILE + " <preferences> ; "
@@ -280,7 +326,7 @@ class RequiredDocumentsTest {
     }
 
     private QueryHandle runQuery(QueryRequest.Builder request) {
-        QueryHandle query = simulation.startQuery(request, log);
+        QueryHandle query = simulation.startQuery(request, simulation.createLog());
         simulation.awaitResult(query.getStopFuture());
         return query;
     }

@@ -6,6 +6,7 @@ import static io.ltq.engine.traversal.graph.VisitTable.NO_VISIT;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.PathAutomaton;
+import io.ltq.engine.reachability.Vocabulary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -52,10 +53,17 @@ final class PathLinkExtractor implements LinkExtractor {
         }
     }
 
+    /** Why the walk reads a document, in ascending order of precedence. */
+    enum Role {
+        /** A preferences file, or a profile that the term's own document does not link. */
+        AUXILIARY,
+        EXTENDED_PROFILE,
+        PATH_TERM
+    }
+
     /** Receives the document of each link that the walk follows, also if it is known already. */
     interface LinkListener {
-        /** {@code profilePredicate} links a term to its extended profile; it is NONE for a step of the path. */
-        void onLinkFollowed(Document document, int profilePredicate);
+        void onLinkFollowed(Document document, Role role);
     }
 
     private final PathAutomaton automaton;
@@ -217,7 +225,7 @@ final class PathLinkExtractor implements LinkExtractor {
             return;
         }
         if (linkListener != null) {
-            linkListener.onLinkFollowed(ownDocument, NONE);
+            linkListener.onLinkFollowed(ownDocument, Role.PATH_TERM);
         }
         documents.getLosses().recordState(ownDocument, state);
         int term = EdgeIndex.getTarget(edge);
@@ -244,13 +252,20 @@ final class PathLinkExtractor implements LinkExtractor {
                 gate.addProfileLink(origin.document, profile);
             }
             if (linkListener != null) {
-                linkListener.onLinkFollowed(profile, edgeIndex.getPredicate(EdgeIndex.getSymbol(edge)));
+                linkListener.onLinkFollowed(profile, getProfileRole(edge, origin.visit));
             }
             int state = visits.getState(origin.visit);
             Document visited = documents.getDocument(visits.getDocumentIndex(origin.visit));
             documents.getLosses().recordState(profile, state == PROFILE_STATE ? visited.getFirstState() : state);
             startVisit(visits.addProfileVisit(origin.visit, profile));
         }
+    }
+
+    private Role getProfileRole(long edge, int visit) {
+        int predicate = edgeIndex.getPredicate(EdgeIndex.getSymbol(edge));
+        return visits.isInProfile(visit) || predicate == dictionary.internNode(Vocabulary.PREFERENCES_FILE)
+                ? Role.AUXILIARY
+                : Role.EXTENDED_PROFILE;
     }
 
     private @Nullable Document addLink(long edge, int visit, Document supplier) {

@@ -12,7 +12,7 @@ import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.reachability.PathAutomaton;
-import io.ltq.engine.reachability.Vocabulary;
+import io.ltq.engine.traversal.graph.PathLinkExtractor.Role;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -37,15 +37,6 @@ public final class RequiredDocuments implements LinkExtractor {
     private static final int ENTRY_BYTES = 32;
 
     private static final String OUT_OF_SCOPE = "it is outside reachability.within";
-
-    /** Why a document is required, from the weakest reason to the strongest, which decides. */
-    private enum Role {
-        /** Only its owner may read it, so a denial is normal. */
-        PREFERENCES_FILE,
-        /** It is often a web page, in which no query finds a link. */
-        EXTENDED_PROFILE,
-        PATH_TERM
-    }
 
     private final TermDictionary dictionary;
     private final DocumentTable documents;
@@ -75,7 +66,7 @@ public final class RequiredDocuments implements LinkExtractor {
         copies = new DocumentTable(dictionary, DocumentScope.UNRESTRICTED, unmatchedCopies::add);
         extractor = new PathLinkExtractor(path, dictionary, copies, null);
         unmatchedCopies.forEach(seed -> rolesByCopyIndex.put(seed.getIndex(), Role.PATH_TERM));
-        extractor.setLinkListener((copy, profilePredicate) -> addRole(copy, getRole(profilePredicate)));
+        extractor.setLinkListener(this::onLinkFollowed);
     }
 
     /** Returns whether the path is exhausted, so that {@link #getIndexes} is final. */
@@ -88,7 +79,7 @@ public final class RequiredDocuments implements LinkExtractor {
         return copiesByIndex.keySet();
     }
 
-    /** Names the first extended profile or preferences file in which the path could not look, which is no failure. */
+    /** Names the first document in which the path could not look, which is no failure. */
     public Optional<String> findHint() {
         return hint != null || outOfScopeIndexes.isEmpty()
                 ? Optional.ofNullable(hint)
@@ -163,18 +154,18 @@ public final class RequiredDocuments implements LinkExtractor {
     private void copyOutcome(Document document) {
         Document copy = copiesByIndex.get(document.getIndex());
         copies.settleDocument(copy, requireNonNull(document.getOutcome()), document.copyTriples());
-        checkOutcome(copy, rolesByCopyIndex.get(copy.getIndex()));
+        checkOutcome(copy, requireNonNull(rolesByCopyIndex.get(copy.getIndex())));
         extractor.onDocumentSettled(copy);
         unsettledCount--;
     }
 
-    private Role getRole(int profilePredicate) {
-        if (profilePredicate == NONE) {
-            return Role.PATH_TERM;
+    /** The link can shorten a redirect chain, which the query's table limits. */
+    private void onLinkFollowed(Document copy, Role role) {
+        Document document = documents.findDocument(copy.getUrlTerm());
+        if (document != null) {
+            documents.getRedirects().lowerDepth(document, 0);
         }
-        return profilePredicate == dictionary.internNode(Vocabulary.PREFERENCES_FILE)
-                ? Role.PREFERENCES_FILE
-                : Role.EXTENDED_PROFILE;
+        addRole(copy, role);
     }
 
     private void addRole(Document copy, Role role) {
@@ -206,12 +197,13 @@ public final class RequiredDocuments implements LinkExtractor {
         }
     }
 
+    /** These outcomes are normal for an auxiliary document: only its owner may read a preferences file. */
     private static boolean isTolerated(DocumentOutcome outcome, Role role) {
-        if (outcome.kind() == Outcome.DENIED || outcome.reason() == Reason.CREDENTIAL_WITHHELD) {
-            return role == Role.PREFERENCES_FILE;
-        }
-        return role != Role.PATH_TERM
-                && (outcome.kind() == Outcome.NOT_RDF || outcome.reason() == Reason.BLOCKED_ADDRESS);
+        return role == Role.AUXILIARY
+                && (outcome.kind() == Outcome.DENIED
+                        || outcome.kind() == Outcome.NOT_RDF
+                        || outcome.reason() == Reason.CREDENTIAL_WITHHELD
+                        || outcome.reason() == Reason.BLOCKED_ADDRESS);
     }
 
     private LtqException createFailure(Document copy, String cause) {
