@@ -1,11 +1,14 @@
-# A paused server can hold a query until its deadline (open)
+# A change of owner at a paused server used up a query's deadline
 
-**Found by** simulation seeds 270 and 276, the only failures among seeds 200-999 at 9a765811. It is a regression of [the fix for idle connections](idle-connections-starve-server.md): with 919968f9 reverted, all 800 pass. It has not been shown on real processes.
-
-**Symptom.** A pod server pauses for 8-10 s. A query ends at its deadline of 10 s, and skips documents of a healthy server. In seed 276, their links came from a document of the paused server, whose request had outlasted its timeout.
-
-**Cause.** Probably `AcceptProbe`, which postpones the timeouts of first requests for as long as the pool has an idle connection. A paused server's kernel still completes handshakes, so the pool can keep getting new ones.
-
-**Not yet tried.** Postponing only when an idle connection that the server has answered is closed, since only that frees a worker.
-
-**Test.** `ClusterSimulationTest.keepsPromises` with `-Dltq.firstSeed=270 -Dltq.seedCount=7`, which CI does not run.
+- **Found by** simulation seeds 270 and 276, the only failures among seeds 200-999 at 9a765811. It was not shown on real processes.
+- **Symptom:** a pod server paused for 8-10 s. A query ended at its deadline of 10 s, and skipped documents of a healthy server.
+- **Cause:** in both seeds, the pod of the query's seed changed its owner during the pause. The new owner
+  [held the request](paused-server-owner-changes.md) for 7.4 and 5.4 s. Up to 4.9 s of such a wait do not count toward the fetch
+  timeout, but they counted toward the deadline. The response came just before it.
+- **Wrong suspect:** the seeds passed with 919968f9 reverted, which pointed to `AcceptProbe`. A trace of the requests showed that the
+  paused server speaks HTTP/2, to which that class does not apply. Its probes had only changed the simulation's random numbers.
+- **Fix:** the part of the hold that does not count toward the fetch timeout extends the deadline, like a wait for a connection.
+- **Cost:** for two minutes after a change of owner, a query that meets a silent server can run that much longer.
+- **Test:** `PoolDelayTest.extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner`. Both seeds pass, which is weaker evidence, since
+  the fix changes their random numbers too.
+- **Runs:** with this fix, all of `ClusterSimulationTest` and seeds 200-999 passed.

@@ -5,12 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +98,38 @@ class PoolDelayTest extends LoopbackFixture {
         sessions.get(1).close();
         await().until(() -> getFetcher().getOpenDocumentCount() == 9);
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
+    }
+
+    /** Only the last {@code fetchTimeoutMs} of the wait for the server's reaction count against the deadline. */
+    @Test
+    void extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner() throws IOException {
+        authority = new SendAuthority() {
+            @Override
+            public PermitGrant getPermitGrant(int shard, long nowNanos) {
+                return PermitGrant.ALL;
+            }
+
+            @Override
+            public boolean hasFormerOwners(long nowNanos) {
+                return true;
+            }
+
+            @Override
+            public int countFormerRequests(int shard, long sinceNanos) {
+                return 1;
+            }
+        };
+        fetchTimeoutMs = 1000;
+        try (ServerSocket pausedServer = new ServerSocket(0, 50, NetUtil.LOCALHOST4)) {
+            String origin = "http://127.0.0.1:" + pausedServer.getLocalPort();
+            setPodOrigins(List.of(origin));
+            long startNanos = System.nanoTime();
+
+            assertMissed(fetchDocument(origin + "/pod/doc"), Reason.TIMEOUT);
+
+            assertThat(sessions.get(0).getFaultDelayNanos())
+                    .isBetween(SECONDS.toNanos(2), System.nanoTime() - startNanos - MILLISECONDS.toNanos(500));
+        }
     }
 
     /** The first body reserves half of the budget, the second takes its exemption, and the third is blocked. */

@@ -85,7 +85,7 @@ public interface Exchange {
      */
     boolean reviewWait(long silenceNanos);
 
-    /** Reports that the last {@code delayNanos} went into waiting for a connection or a body buffer. */
+    /** Reports that the last {@code delayNanos} went into waiting for a connection, a body buffer or a former owner. */
     void onPoolDelay(long delayNanos);
 
     /** Decides, immediately before the socket write, whether the request may be sent. */

@@ -30,12 +30,14 @@ final class HeldExchanges {
     private final List<Exchange> exchanges = new ArrayList<>();
     private @Nullable ReadProbe probe;
     private long lastHeldNanos;
+    private long lastReviewNanos;
     private long releaseNanos = NEVER;
 
     HeldExchanges(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
         startNanos = client.clock.getNanos();
+        lastReviewNanos = startNanos;
     }
 
     void addExchange(Exchange exchange) {
@@ -52,11 +54,17 @@ final class HeldExchanges {
         }
         List<Exchange> candidates = List.copyOf(exchanges);
         exchanges.clear();
+        long silenceNanos = measureSilenceNanos(nowNanos);
+        long intervalNanos = nowNanos - lastReviewNanos;
+        lastReviewNanos = nowNanos;
+        // The change of owner causes the part of the wait that does not count toward the fetch timeout.
+        if (silenceNanos == 0) {
+            candidates.forEach(exchange -> exchange.onPoolDelay(intervalNanos));
+        }
         if (releaseNanos != NEVER && nowNanos >= releaseNanos) {
             candidates.forEach(client::addToPool);
             return false;
         }
-        long silenceNanos = measureSilenceNanos(nowNanos);
         candidates.stream()
                 .filter(exchange -> exchange.reviewWait(silenceNanos))
                 .forEachOrdered(exchanges::add);
