@@ -202,6 +202,32 @@ class QueryApiTest {
                 .assertProblem(ErrorCode.FORBIDDEN, "--cors-origin");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Mozilla/5.0 (X11; rv:140.0) Gecko/20100101 Firefox/140.0 |               |                           | 403
+            Mozilla/5.0 (X11) AppleWebKit/537.36 Chrome/140.0.0.0    | Referer       | http://other.example/OWN/ | 403
+            Mozilla/5.0 (X11) AppleWebKit/537.36 Chrome/140.0.0.0    | Referer       | OWN/console               | 200
+            Mozilla/5.0 (X11) AppleWebKit/537.36 Chrome/140.0.0.0    | Referer       | ALLOWED/                  | 200
+            Mozilla/5.0 (X11) AppleWebKit/537.36 Chrome/140.0.0.0    | Origin        | ALLOWED                   | 200
+            Mozilla/5.0 (X11) AppleWebKit/537.36 Chrome/140.0.0.0    | Authorization | Basic YTpi                | 403
+            Mozilla/5.0 (Windows NT 10.0; en-US) PowerShell/7.4.0    |               |                           | 200
+            Mozilla/5.0 (compatible; Google-Apps-Script)             |               |                           | 200
+            """)
+    void startsNoQueryForAForeignPagesGetOverPlainHttp(
+            String userAgent, String name, String value, int expectedStatus) {
+        List<String> headers = new ArrayList<>(List.of("User-Agent", userAgent));
+        if (name != null) {
+            headers.addAll(
+                    List.of(name, value.replace("OWN", CLIENT.baseUrl()).replace("ALLOWED", TestCluster.CORS_ORIGIN)));
+        }
+
+        String path = "/sparql?query=ASK%7B%3C" + FakePods.ORIGIN + "1%3E%3Fp%3Fo%7D";
+
+        Reply reply = CLIENT.withToken(null).get(path, headers.toArray(String[]::new));
+
+        assertThat(reply.status()).isEqualTo(expectedStatus);
+    }
+
     @Test
     void allowsOnlyConfiguredCorsOrigins() {
         Reply preflight = CLIENT.send(
