@@ -566,6 +566,16 @@ test("after reloads, keeps a user's draft out of the next user's history", async
   }
 });
 
+test("keeps a user's draft out of the anonymous history if it is run after a reload", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await fillQuery(page, "ASK { VALUES ?secret { 1 } }");
+  await page.reload();
+
+  await getButton(page, "Run query").click();
+
+  assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /secret/);
+});
+
 test("keeps the manifest's filter, scroll position, selection and focus through a rerun", async (context) => {
   const page = await openPage(context, browser, cluster.consoleUrl);
   await submitQuery(page, `SELECT * { <${putHub("/rerun", 100)}> :item/:name ?name }`, { "Maximum documents": "1" });

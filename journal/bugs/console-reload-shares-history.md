@@ -10,3 +10,5 @@ Found by an independent test of the clients, run by a model. Script: `clients-co
 
 **Tests.** `console.test.ts`: "after reloads, keeps a user's draft out of the next user's history". The test "keeps a query and its options through
 a reload…" relied on the bug, and now enters the token before it reads the history.
+
+**Follow-up.** A run after a reload, before the token was pasted, still stored the draft for visitors without a token. It now enters its author's history. Test: "keeps a user's draft out of the anonymous history…".

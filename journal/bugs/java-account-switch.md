@@ -11,3 +11,6 @@ The first version also compared `sub` beside `webid`, and refused valid renewals
 **Cost.** After the switch, the Java client's stream continues with the first user's token, and ends with that error at its next resume. A token that is no JWT names no user, so it passes.
 
 **Test.** `QueryCredentialTest.refusesARenewalWithTheTokenOfAnotherUser`, `refusesARenewalWithTheCredentialsOfAnotherClient` and `acceptsARenewalWithTheSameWebIdAndAnotherSubject`.
+
+**Follow-up.** A stream that was submitted without a credential sent the session's later one at a resume, which a cluster without an issuer answers with `query_not_found`. It now sends none, as the TypeScript client does.
+Test: `LtqClientTest.addsNoCredentialToAQueryThatWasSubmittedWithoutOne`.

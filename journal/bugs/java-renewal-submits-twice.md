@@ -6,8 +6,6 @@ Found by an independent test of the clients, run by a model. Script: `clients-ja
 
 **Cause.** Since [an earlier fix](java-client-session.md), each attempt read the session's credential, and there the token owns the idempotency key.
 
-**Fix.** As in the TypeScript client, an attempt repeats the previous bearer token while that states an expiry that has not passed and the session's user is the same.
+**Fix.** At first, an attempt repeated the previous bearer token until its expiry. It now [names that token as the owner](repeated-submission-expired-token.md), and sends the current one.
 
-**Cost.** An opaque or expired token is replaced, since a query with it may read nothing. Without an issuer, that can still start a second query.
-
-**Test.** `LtqClientTest.repeatsSubmissionWithFirstTokenWhileItIsUnexpiredAndTheUsers`.
+**Test.** `LtqClientTest.repeatsSubmissionWithCurrentTokenAndNamesTheUsersFirstAsOwner`.

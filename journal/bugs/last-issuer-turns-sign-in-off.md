@@ -11,3 +11,5 @@
 **Cost.** Turning sign-in off takes a restart. A node that starts while neither its options nor the policy name an issuer has no sign-in, as before.
 
 **Test.** `NodeStartTest.keepsSignInOnWhenTheLastIssuerIsRemoved`.
+
+**Follow-up.** A node also counts the issuers of the policy with which it starts, since that can change before its listener is added. Test: `AuthenticatorTest.keepsSignInOnIfTheIssuerOfItsFirstPolicyIsRemoved`.

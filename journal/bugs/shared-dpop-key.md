@@ -7,9 +7,8 @@
 
 **Cause:** The owner of an anonymous query was a hash of the private key alone, so that it would outlast a renewal.
 
-**Fix:** The owner also covers the token's `iss` with its `webid`, or else its `sub`, or the whole token if it names no user. The claims are
-not verified, since a cluster without an issuer cannot: the key proves that the caller is the backend, and the claims say
-for whom it acts. A query that 0.2.0 logged still belongs to its key.
+**Fix:** The owner also covers the token's `iss` with its `webid`, or else its `sub`, or the whole token if it names no user. A token other
+than the query's first [is verified](dpop-key-opens-query.md). A query that 0.2.0 logged still belongs to its key.
 
 **Not chosen:** The whole token as the owner. A program that resumes with a renewed token and no `Ltq-Pod-Credential`
 would lose its query.

@@ -40,7 +40,7 @@ Seen once:
 
 Only read:
 
-- A Java stream that starts without a credential sends one at its resume if the user has signed in meanwhile, and probably gets `query_not_found`.
+- A Java stream that starts without a credential sends one at its resume if the user has signed in meanwhile, and probably gets `query_not_found`. Shown by a unit test, and [fixed](../bugs/java-account-switch.md).
 - `LTQ_DATA_DIR` does not override `server` in a configuration file for `cluster policy`, although variables rank above files.
 - `cluster start` now drops `LTQ_TLS_CERTIFICATE`, `LTQ_TLS_KEY` and `LTQ_BIND` without a message. It has no such options, and its nodes used to inherit the variables.
 - Pasting the first token deletes the console's anonymous history, which includes every entry of 0.2.0.

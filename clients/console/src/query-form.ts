@@ -34,7 +34,8 @@ export class QueryForm {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#tokenInput.ariaInvalid = null;
-      this.#history.addEntry(this.#readDraft(), this.#history.userKey);
+      // A reload discards the token, and a run without one must not list the user's draft for every visitor.
+      this.#history.addEntry(this.#readDraft(), this.#history.userKey ?? this.#findAuthorKey());
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {

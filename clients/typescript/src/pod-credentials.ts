@@ -1,5 +1,5 @@
 import type { PodCredential } from "./protocol.js";
-import { findUserKey, isKnownUnexpired } from "./token-claims.js";
+import { findUserKey } from "./token-claims.js";
 
 const MAX_OWNER_COUNT = 10_000;
 const POLL_INTERVAL_MS = 500;
@@ -34,6 +34,8 @@ export class StreamCredential {
   readonly #fixed: PodCredential | undefined;
   readonly #owners: OwnerCredentials;
   #sent: PodCredential | undefined;
+  /** Without an issuer, this credential owns the idempotency key, and the query whichever attempt has started it. */
+  #first: PodCredential | undefined;
   #isSubmitted = false;
   #isPolling = false;
   #nextPollMs = 0;
@@ -43,15 +45,15 @@ export class StreamCredential {
     this.#owners = owners;
   }
 
-  /** Returns the credential for an attempt to submit the query. */
-  async selectForSubmission(source: CredentialSource): Promise<PodCredential | undefined> {
+  /** Returns the credential for an attempt to submit the query and, if that renews an earlier attempt's, the first one. */
+  async selectForSubmission(
+    source: CredentialSource,
+  ): Promise<{ podCredential: PodCredential | undefined; owner: PodCredential | undefined }> {
     this.#isSubmitted = true;
-    const current = this.#fixed ?? (await source.getPodCredential());
-    // Without an issuer, a bearer token owns the idempotency key, so its renewal could start a second query.
-    // That is preferable to a query with an expired token, which loses rows.
-    const sent = this.#sent;
-    if (sent?.type === "bearer" && isKnownUnexpired(sent.token) && hasSameUser(sent, current)) return sent;
-    return this.#recordSending(current);
+    const podCredential = this.#recordSending(this.#fixed ?? (await source.getPodCredential()));
+    if (!hasSameUser(this.#first, podCredential)) this.#first = podCredential;
+    const isRenewed = JSON.stringify(this.#first) !== JSON.stringify(podCredential);
+    return { podCredential, owner: isRenewed ? this.#first : undefined };
   }
 
   /** Returns the credential for a resume of the query `id`. */
@@ -63,7 +65,8 @@ export class StreamCredential {
   }
 
   recordAcceptance(id: string): void {
-    if (this.#sent) this.#owners.addCredential(id, this.#sent);
+    const owner = this.#first ?? this.#sent;
+    if (owner) this.#owners.addCredential(id, owner);
   }
 
   get isPollDue(): boolean {

@@ -127,8 +127,8 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
     const { request, idempotencyKey } = this.#source;
-    const podCredential = await this.#credential.selectForSubmission(this.#call);
-    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+    const { podCredential, owner } = await this.#credential.selectForSubmission(this.#call);
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, owner };
   }
 
   #createResume(queryId: string, podCredential: PodCredential | undefined): ApiRequest {

@@ -19,6 +19,8 @@ export interface ApiRequest {
   path: string;
   body?: object;
   idempotencyKey?: string;
+  /** The value of Ltq-Pod-Credential for a repeated submission. */
+  owner?: PodCredential;
   /** The query that the call concerns. */
   queryId?: string;
   isEventStream?: boolean;
@@ -154,7 +156,8 @@ export class RetryingCall {
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
     if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
-    if (this.#owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(this.#owner));
+    const owner = request.owner ?? this.#owner;
+    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
     if (!token) return headers;
     // The error of Headers.set would contain the token.
     if (!/^[ -~]+$/.test(token)) {

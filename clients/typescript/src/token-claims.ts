@@ -1,9 +1,8 @@
-/** A JWT's user and expiry. They are not verified, so they may only tell tokens apart. */
+/** A JWT's user. The claims are not verified, so they may only tell tokens apart. */
 export interface UserClaims {
   iss?: string;
   webid?: string;
   sub?: string;
-  exp?: number;
 }
 
 /** Returns no claims if `token` is not a JWT. */
@@ -11,8 +10,8 @@ export function readUserClaims(token: string): UserClaims {
   try {
     const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { iss, webid, sub, exp } = JSON.parse(new TextDecoder().decode(bytes)) as UserClaims;
-    return { iss, webid, sub, exp };
+    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes)) as UserClaims;
+    return { iss, webid, sub };
   } catch {
     return {};
   }
@@ -23,9 +22,4 @@ export function findUserKey(token: string): string | undefined {
   const { iss, webid, sub } = readUserClaims(token);
   const subject = webid ?? sub;
   return subject === undefined ? undefined : JSON.stringify([iss, subject]);
-}
-
-/** Returns whether `token` states an expiry that has not passed. */
-export function isKnownUnexpired(token: string): boolean {
-  return 1000 * (readUserClaims(token).exp ?? 0) > Date.now();
 }

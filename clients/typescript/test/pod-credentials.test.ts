@@ -127,26 +127,29 @@ test("resumes its own query with the latest token of that query's user", async (
   );
 });
 
-test("repeats a submission with its first bearer token, which may be the owner of its key", async (context) => {
-  const node = await startMockNode(context, (response) => response.destroy(), respondWith(ACCEPTED, ROW, END));
-  const getPodCredential = () => createCredential(createJwt("alice", Date.now() / 1000 + 3600 + node.requests.length));
-
-  await new LtqClient({ servers: [node.url], getPodCredential }).streamQuery(REQUEST).collectResult();
-
-  assert.deepEqual(node.requests[1], node.requests[0]);
-});
-
-for (const [description, firstToken, renewedToken] of [
-  ["has expired", createJwt("alice", 1), createJwt("alice", Date.now() / 1000 + 3600)],
-  ["states no expiry", "first", "renewed"],
+for (const [description, firstToken, currentToken, expectsOwnerHeader] of [
+  ["is renewed", createJwt("alice", 9e9), createJwt("alice", 9e9 + 1), true],
+  ["has expired", createJwt("alice", 1), createJwt("alice", 9e9), true],
+  ["is opaque and renewed", "first", "renewed", true],
+  ["is unchanged", "first", "first", false],
+  ["is another user's", createJwt("bob", 9e9), createJwt("alice", 9e9), false],
 ] as const) {
-  test(`repeats a submission with the renewed bearer token if the first ${description}`, async (context) => {
-    const node = await startMockNode(context, (response) => response.destroy(), respondWith(ACCEPTED, ROW, END));
-    const getPodCredential = () => createCredential(node.requests.length === 0 ? firstToken : renewedToken);
+  test(`repeats a submission with the current token and the owner of its key if the first ${description}`, async (context) => {
+    const ownerHeaders: unknown[] = [];
+    const recordOwner: Responder = (response) => {
+      ownerHeaders.push(response.req.headers["ltq-pod-credential"]);
+      (response.req.method === "POST" ? respondWith(ACCEPTED, ROW, END) : respondWith({}))(response);
+    };
+    const node = await startMockNode(context, (response) => response.destroy(), recordOwner);
+    const getPodCredential = () => createCredential(node.requests.length === 0 ? firstToken : currentToken);
+    const client = new LtqClient({ servers: [node.url], getPodCredential });
 
-    await new LtqClient({ servers: [node.url], getPodCredential }).streamQuery(REQUEST).collectResult();
+    await client.streamQuery(REQUEST).collectResult();
+    await client.getStatus("q1");
 
-    assert.ok(JSON.stringify(node.requests[1]).includes(renewedToken));
+    assert.deepEqual(node.requests[1]?.body, { ...REQUEST, podCredential: createCredential(currentToken) });
+    const owner = JSON.stringify(createCredential(expectsOwnerHeader ? firstToken : currentToken));
+    assert.deepEqual(ownerHeaders, [expectsOwnerHeader ? owner : undefined, owner]);
   });
 }
 

@@ -109,8 +109,8 @@ function readUserClaims(token) {
   try {
     const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { iss, webid, sub, exp } = JSON.parse(new TextDecoder().decode(bytes));
-    return { iss, webid, sub, exp };
+    const { iss, webid, sub } = JSON.parse(new TextDecoder().decode(bytes));
+    return { iss, webid, sub };
   } catch {
     return {};
   }
@@ -119,9 +119,6 @@ function findUserKey(token) {
   const { iss, webid, sub } = readUserClaims(token);
   const subject = webid ?? sub;
   return subject === void 0 ? void 0 : JSON.stringify([iss, subject]);
-}
-function isKnownUnexpired(token) {
-  return 1e3 * (readUserClaims(token).exp ?? 0) > Date.now();
 }
 
 // typescript/src/pod-credentials.ts
@@ -144,6 +141,8 @@ var StreamCredential = class {
   #fixed;
   #owners;
   #sent;
+  /** Without an issuer, this credential owns the idempotency key, and the query whichever attempt has started it. */
+  #first;
   #isSubmitted = false;
   #isPolling = false;
   #nextPollMs = 0;
@@ -151,13 +150,13 @@ var StreamCredential = class {
     this.#fixed = fixed;
     this.#owners = owners;
   }
-  /** Returns the credential for an attempt to submit the query. */
+  /** Returns the credential for an attempt to submit the query and, if that renews an earlier attempt's, the first one. */
   async selectForSubmission(source) {
     this.#isSubmitted = true;
-    const current = this.#fixed ?? await source.getPodCredential();
-    const sent = this.#sent;
-    if (sent?.type === "bearer" && isKnownUnexpired(sent.token) && hasSameUser(sent, current)) return sent;
-    return this.#recordSending(current);
+    const podCredential = this.#recordSending(this.#fixed ?? await source.getPodCredential());
+    if (!hasSameUser(this.#first, podCredential)) this.#first = podCredential;
+    const isRenewed = JSON.stringify(this.#first) !== JSON.stringify(podCredential);
+    return { podCredential, owner: isRenewed ? this.#first : void 0 };
   }
   /** Returns the credential for a resume of the query `id`. */
   async selectForResume(source, id) {
@@ -167,7 +166,8 @@ var StreamCredential = class {
     return this.#recordSending(this.#fixed ?? (isUserUnknown || hasSameUser(previous, current) ? current : previous));
   }
   recordAcceptance(id) {
-    if (this.#sent) this.#owners.addCredential(id, this.#sent);
+    const owner = this.#first ?? this.#sent;
+    if (owner) this.#owners.addCredential(id, owner);
   }
   get isPollDue() {
     return !this.#fixed && this.#sent !== void 0 && !this.#isPolling && performance.now() >= this.#nextPollMs;
@@ -328,8 +328,8 @@ var QueryStream = class {
       return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
     const { request, idempotencyKey } = this.#source;
-    const podCredential = await this.#credential.selectForSubmission(this.#call);
-    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey };
+    const { podCredential, owner } = await this.#credential.selectForSubmission(this.#call);
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, owner };
   }
   #createResume(queryId, podCredential) {
     const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
@@ -578,7 +578,8 @@ var RetryingCall = class _RetryingCall {
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
     if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
-    if (this.#owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(this.#owner));
+    const owner = request.owner ?? this.#owner;
+    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
     if (!token) return headers;
     if (!/^[ -~]+$/.test(token)) {
       throw new LtqError("invalid_token", "the token must consist of printable ASCII characters");
@@ -1052,7 +1053,7 @@ var QueryForm = class {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#tokenInput.ariaInvalid = null;
-      this.#history.addEntry(this.#readDraft(), this.#history.userKey);
+      this.#history.addEntry(this.#readDraft(), this.#history.userKey ?? this.#findAuthorKey());
       onSubmit(this.#createRequest());
     });
     this.#form.addEventListener("keydown", (event) => {

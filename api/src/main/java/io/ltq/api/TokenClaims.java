@@ -36,11 +36,27 @@ public final class TokenClaims {
         return parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
     }
 
+    /** Returns whether the credentials are JWTs of different users, or name different clients. */
+    public static boolean haveDifferentUsers(@Nullable PodCredential first, @Nullable PodCredential second) {
+        if (first instanceof PodCredential.ClientCredentials client
+                && second instanceof PodCredential.ClientCredentials other) {
+            return !client.issuer().equals(other.issuer()) || !client.clientId().equals(other.clientId());
+        }
+        List<String> firstUser = parseCredential(first).findUser();
+        List<String> secondUser = parseCredential(second).findUser();
+        return firstUser != null && secondUser != null && !firstUser.equals(secondUser);
+    }
+
     /** Returns {@code iss} with {@code webid}, or else with {@code sub}; null if the token names no user. */
     public @Nullable List<String> findUser() {
         String subject =
                 claims.path(claims.hasNonNull("webid") ? "webid" : "sub").asText();
         return subject.isEmpty() ? null : List.of(claims.path("iss").asText(), subject);
+    }
+
+    /** Returns {@code cnf.jkt}, or the empty string if the token is bound to no key. */
+    public String getKeyThumbprint() {
+        return claims.path("cnf").path("jkt").asText();
     }
 
     /** Returns {@code iat} in epoch milliseconds. */

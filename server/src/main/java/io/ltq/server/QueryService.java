@@ -61,8 +61,8 @@ final class QueryService implements AutoCloseable {
     Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder, KeyRegistry keys) {
         QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, forwarder);
         QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
-        Consumer<Router> queryRoutes =
-                new QueryEndpoints(authenticator, submitter, new QueryRouter(directory, forwarder), keys)::addRoutes;
+        Consumer<Router> queryRoutes = new QueryEndpoints(
+                authenticator, submitter, new QueryRouter(directory, forwarder, authenticator), keys)::addRoutes;
         return queryRoutes
                 .andThen(keys::addRoutes)
                 .andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);

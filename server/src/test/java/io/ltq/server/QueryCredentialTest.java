@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,31 @@ class QueryCredentialTest {
                 .close();
 
         assertThat(cluster.pods.updatedCredentials).containsExactly(SECOND);
+    }
+
+    @ParameterizedTest(name = "hasFirstAttemptArrived={0}")
+    @ValueSource(booleans = {false, true})
+    void runsARepeatedSubmissionOnceWithItsRenewedCredential(boolean hasFirstAttemptArrived) {
+        ApiClient client = executor.client().withToken(null);
+        Supplier<String> firstAttempt =
+                () -> client.startQuery(selectValues("held").setPodCredential(FIRST), "Idempotency-Key", "key")
+                        .path();
+        String earlierPath = hasFirstAttemptArrived ? firstAttempt.get() : null;
+
+        String path = client.startQuery(
+                        selectValues("held").setPodCredential(SECOND),
+                        "Idempotency-Key",
+                        "key",
+                        PodCredential.HEADER_NAME,
+                        formatJson(FIRST))
+                .path();
+
+        assertThat(
+                        hasFirstAttemptArrived
+                                ? cluster.pods.updatedCredentials
+                                : List.of(cluster.pods.contexts.get(0).credential()))
+                .containsExactly(SECOND);
+        assertThat(path).isEqualTo(hasFirstAttemptArrived ? earlierPath : firstAttempt.get());
     }
 
     @ParameterizedTest(name = "isTakenOver={0}")

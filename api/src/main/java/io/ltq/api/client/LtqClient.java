@@ -207,19 +207,21 @@ public final class LtqClient {
         private final @Nullable PodCredential fixedCredential;
         private @Nullable PodCredential sentCredential;
 
+        /** Without an issuer, this credential owns the idempotency key, and the query whichever attempt has started it. */
+        private @Nullable PodCredential firstCredential;
+
+        /** A query that anyone with its id can read takes no credential later. */
+        private boolean isSubmittedWithoutCredential;
+
         QueryCalls(@Nullable PodCredential fixedCredential) {
             this.fixedCredential = fixedCredential;
         }
 
         EventConnection submitQuery(QueryRequest request, String idempotencyKey) {
-            return recordOwner(transport.sendCall(
-                    () -> {
-                        sentCredential = selectSubmissionCredential();
-                        QueryRequest body = request.withCredential(sentCredential);
-                        return new Call("POST", QUERIES_PATH, body, signIn, null, idempotencyKey, CallKind.SUBMISSION);
-                    },
-                    observer,
-                    EventConnection::new));
+            EventConnection connection =
+                    transport.sendCall(() -> createSubmission(request, idempotencyKey), observer, EventConnection::new);
+            isSubmittedWithoutCredential = sentCredential == null;
+            return recordOwner(connection);
         }
 
         @Override
@@ -269,29 +271,28 @@ public final class LtqClient {
                     kind);
         }
 
-        /** Without an issuer, a bearer token owns the idempotency key, so its renewal would start a second query. */
-        private @Nullable PodCredential selectSubmissionCredential() {
-            PodCredential current = findCredential();
-            if (sentCredential instanceof PodCredential.Bearer sent
-                    && current instanceof PodCredential.Bearer renewed) {
-                TokenClaims claims = TokenClaims.parseToken(sent.token());
-                if (claims.findExpiryMillis().orElse(0) > System.currentTimeMillis()
-                        && Objects.equals(
-                                claims.findUser(),
-                                TokenClaims.parseToken(renewed.token()).findUser())) {
-                    return sent;
-                }
+        private Call createSubmission(QueryRequest request, String idempotencyKey) {
+            sentCredential = findCredential();
+            if (firstCredential == null
+                    || sentCredential == null
+                    || TokenClaims.haveDifferentUsers(firstCredential, sentCredential)) {
+                firstCredential = sentCredential;
             }
-            return current;
+            PodCredential owner = Objects.equals(firstCredential, sentCredential) ? null : firstCredential;
+            QueryRequest body = request.withCredential(sentCredential);
+            return new Call("POST", QUERIES_PATH, body, signIn, owner, idempotencyKey, CallKind.SUBMISSION);
         }
 
         private @Nullable PodCredential findCredential() {
-            return fixedCredential != null ? fixedCredential : signIn.getPodCredential();
+            return fixedCredential != null || isSubmittedWithoutCredential
+                    ? fixedCredential
+                    : signIn.getPodCredential();
         }
 
         private EventConnection recordOwner(EventConnection connection) {
-            if (sentCredential != null) {
-                ownerCredentials.addCredential(connection.getAccepted().id(), sentCredential);
+            PodCredential owner = firstCredential != null ? firstCredential : sentCredential;
+            if (owner != null) {
+                ownerCredentials.addCredential(connection.getAccepted().id(), owner);
             }
             return connection;
         }

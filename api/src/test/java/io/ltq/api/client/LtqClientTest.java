@@ -22,6 +22,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -178,24 +179,44 @@ class LtqClientTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"sub":"alice","exp":9000000000}           | {"sub":"alice"}           | true
             {"webid":"a","sub":"1","exp":9000000000}   | {"webid":"a","sub":"2"}   | true
-            {"sub":"alice","exp":1}                    | {"sub":"alice"}           | false
-            {"sub":"alice"}                            | {"sub":"alice","jti":"2"} | false
+            {"sub":"alice","exp":1}                    | {"sub":"alice"}           | true
+            {"sub":"alice"}                            | {"sub":"alice","jti":"2"} | true
+            {"sub":"alice"}                            | {"sub":"alice"}           | false
             {"sub":"alice","exp":9000000000}           | {"sub":"bob"}             | false
             {"iss":"a","sub":"alice","exp":9000000000} | {"iss":"b","sub":"alice"} | false
-            no JSON                                    | {"sub":"alice"}           | false
+            no JSON                                    | also no JSON              | true
             """)
-    void repeatsSubmissionWithFirstTokenWhileItIsUnexpiredAndTheUsers(
-            String firstClaims, String nextClaims, boolean expectsFirst) {
-        replies.addAll(List.of(new Reply(503, "", false), new Reply(201, ACCEPTED + END, false)));
+    void repeatsSubmissionWithCurrentTokenAndNamesTheUsersFirstAsOwner(
+            String firstClaims, String nextClaims, boolean expectsOwnerHeader) {
+        replies.addAll(List.of(
+                new Reply(503, "", false),
+                new Reply(201, ACCEPTED + END, false),
+                createProblem(ErrorCode.QUERY_NOT_FOUND),
+                new Reply(200, "{}", false)));
         List<String> tokens = Stream.of(firstClaims, nextClaims)
                 .map(claims -> "e30." + Base64.getUrlEncoder().encodeToString(claims.getBytes(UTF_8)) + ".signature")
                 .toList();
+        LtqClient client = createSignedInClient(() -> tokens.get(requests.isEmpty() ? 0 : 1));
 
-        createSignedInClient(() -> tokens.get(requests.isEmpty() ? 0 : 1))
-                .submitQuery(QUERY)
-                .close();
+        client.submitQuery(QUERY).close();
+        client.getStatus("q1");
 
-        assertThat(requests.get(1).body()).contains(tokens.get(expectsFirst ? 0 : 1));
+        assertThat(requests.get(1).body()).contains(tokens.get(1));
+        assertThat(ownerHeaders.get(1)).isEqualTo(expectsOwnerHeader ? ownerHeaders.get(3) : null);
+        assertThat(ownerHeaders.get(3)).contains(tokens.get(expectsOwnerHeader ? 0 : 1));
+    }
+
+    @Test
+    void addsNoCredentialToAQueryThatWasSubmittedWithoutOne() {
+        replies.add(new Reply(201, ACCEPTED + formatRow(0), false));
+        replies.addAll(Collections.nCopies(2, new Reply(200, ACCEPTED + END, false)));
+        LtqClient client = createSignedInClient(() -> requests.isEmpty() ? null : "later");
+
+        assertThat(describeEvents(client.submitQuery(QUERY))).containsExactly("Accepted", "0", "End");
+
+        assertThat(requests)
+                .extracting(Request::line)
+                .containsExactly("POST /v1/queries", "GET /v1/queries/q1/results?offset=1");
     }
 
     @Test
@@ -380,7 +401,8 @@ class LtqClientTest {
 
                     @Override
                     public PodCredential getPodCredential() {
-                        return new PodCredential.Bearer(podTokens.get());
+                        String token = podTokens.get();
+                        return token == null ? null : new PodCredential.Bearer(token);
                     }
                 })
                 .build();

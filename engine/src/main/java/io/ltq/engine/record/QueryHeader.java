@@ -28,14 +28,18 @@ public record QueryHeader(
     }
 
     /**
-     * Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. Version 0.2.0
-     * logged only the hash of a DPoP key, which the owner now continues with the hash of the token's user.
+     * Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. The owner of a
+     * DPoP credential has the hashes of its key, user and token. Version 0.2.0 logged only the first, and a caller whose
+     * token is verified omits the last.
      */
     public boolean isOwnedBy(@Nullable String owner) {
         if (user == null) {
             return owner == null || hasPodCredential;
         }
-        return user.equals(owner) || (user.startsWith("credential ") && owner != null && owner.startsWith(user + " "));
+        return user.equals(owner)
+                || (user.startsWith("credential ")
+                        && owner != null
+                        && (owner.startsWith(user + " ") || user.startsWith(owner + " ")));
     }
 
     /** Counts the characters of the parts whose size the user controls. */

@@ -45,7 +45,8 @@ public final class Authenticator {
         tokens = new TokenVerifier(config, cluster.lookups(), workers, time);
         proofs = new ProofVerifier(config.baseUrls(), time);
         trustedIssuers = new TrustedIssuers(cluster.issuers().get());
-        hasHadIssuer = !config.issuers().isEmpty();
+        hasHadIssuer =
+                !config.issuers().isEmpty() || !trustedIssuers.getValues().isEmpty();
         for (String operator : config.operators()) {
             String[] issuerAndSubject = operator.split(" ", 2);
             operators.add(TrustedIssuers.formatUser(issuerAndSubject[0], issuerAndSubject[1]));
@@ -78,6 +79,15 @@ public final class Authenticator {
             return identity.thenCompose(
                     sender -> tokens.verifyWebId(claims, issuers).thenApply(unused -> sender));
         });
+    }
+
+    /**
+     * Returns the owner of {@code renewal} if its token is unexpired and signed by its issuer, so that its sender could
+     * read the pods without ltq. The future fails with {@code invalid_token} or {@code unavailable} otherwise.
+     */
+    public CompletableFuture<Identity> verifyRenewal(Identity.Renewal renewal) {
+        return tokens.verifyPodToken(renewal.credential().token(), getTrustedIssuers())
+                .thenApply(claims -> new Identity(null, null, renewal.owner(), null));
     }
 
     /** The future fails with {@code invalid_token} or {@code forbidden} unless the sender is an operator. */

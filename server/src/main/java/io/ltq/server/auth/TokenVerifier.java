@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,12 +99,21 @@ final class TokenVerifier {
      * invalid_token}, or with {@code unavailable} if the issuer's keys cannot be loaded.
      */
     CompletableFuture<Claims> verifyToken(String token, TrustedIssuers issuers) {
+        return verifyToken(token, issuers, claims -> checkClaims(claims, issuers));
+    }
+
+    /** As {@link #verifyToken}, for a token toward pods, which may have any issuer and audience. */
+    CompletableFuture<Claims> verifyPodToken(String token, TrustedIssuers issuers) {
+        return verifyToken(token, issuers, this::checkExpiry);
+    }
+
+    private CompletableFuture<Claims> verifyToken(String token, TrustedIssuers issuers, Consumer<Claims> claimCheck) {
         SignedClaims cached = signedTokens.getIfPresent(token);
         CompletableFuture<Claims> parsed = cached != null
                 ? CompletableFuture.completedFuture(cached.claims())
                 : CompletableFuture.supplyAsync(() -> Jwts.parseJwt(token, "the token", this::readClaims), workers);
         return parsed.thenCompose(claims -> {
-            checkClaims(claims, issuers);
+            claimCheck.accept(claims);
             RefreshingValue<SigningKeys> keys = issuers.isListed(claims.issuer())
                     ? issuerKeys.getListedKeys(claims.issuer())
                     : issuerKeys.getUnlistedKeys(claims.issuer());
@@ -188,12 +198,16 @@ final class TokenVerifier {
         if (!isListed && claims.webId() == null) {
             throw createRejection("needs a webid claim, because its issuer is not a configured --issuer");
         }
-        if (!getCurrentTime().isBefore(claims.expiresAt())) {
-            throw createRejection("expired at " + claims.expiresAt());
-        }
+        checkExpiry(claims);
         if (!config.acceptsAudience(claims.audiences()) && !(isListed && config.acceptsAnyAudience(claims.issuer()))) {
             throw createRejection(
                     "has no aud claim that names this service; the node option --audience sets the accepted values");
+        }
+    }
+
+    private void checkExpiry(Claims claims) {
+        if (!getCurrentTime().isBefore(claims.expiresAt())) {
+            throw createRejection("expired at " + claims.expiresAt());
         }
     }
 

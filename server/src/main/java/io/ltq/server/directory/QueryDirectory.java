@@ -58,7 +58,8 @@ public final class QueryDirectory {
 
     /**
      * Locates a query of {@code identity}, and takes it over if it is interrupted and {@code intent} says so. The
-     * future fails with {@code unavailable}, or with the same {@code query_not_found} for every cause.
+     * future fails with {@code unavailable}, with an {@link UnverifiedRenewalException}, or with the same {@code
+     * query_not_found} for every other cause.
      */
     public CompletableFuture<QueryLocation> locateQuery(String queryId, Identity identity, QueryIntent intent) {
         return runLookup(new Lookup(queryId, identity, intent, null), this::enqueueLogSearch);
@@ -100,9 +101,7 @@ public final class QueryDirectory {
         if (local == null || local.query().isAbandoned()) {
             return fallback.apply(lookup);
         }
-        if (!isOwnedBy(local.query(), lookup.identity())) {
-            return CompletableFuture.failedFuture(createNotFound());
-        }
+        requireOwner(local.query(), lookup.identity());
         if (lookup.intent() instanceof QueryIntent.Resume resume) {
             return launcher.renewCredential(local.query(), lookup.identity(), resume)
                     .thenApply(unused -> local);
@@ -139,8 +138,8 @@ public final class QueryDirectory {
                 cluster.readiness().requireReady();
             }
             QueryLocation.Local interrupted = localQueries.findInterruptedQuery(lookup.queryId(), writer);
-            if (interrupted != null && !isOwnedBy(interrupted.query(), lookup.identity())) {
-                throw createNotFound();
+            if (interrupted != null) {
+                requireOwner(interrupted.query(), lookup.identity());
             }
             return interrupted != null && lookup.intent() instanceof QueryIntent.Read
                     ? CompletableFuture.completedFuture(interrupted)
@@ -170,10 +169,10 @@ public final class QueryDirectory {
         QueryHandle query = memory.readQuery(log.records());
         QueryLocation.Local logged = new QueryLocation.Local(query, writer.nodeId());
 
-        if (!localQueries.retainLoggedQuery(logged, log.age(), log.retention())
-                || !isOwnedBy(query, lookup.identity())) {
+        if (!localQueries.retainLoggedQuery(logged, log.age(), log.retention())) {
             throw createNotFound();
         }
+        requireOwner(query, lookup.identity());
         if (!query.isAbandoned()) {
             return CompletableFuture.completedFuture(logged);
         }
@@ -193,8 +192,13 @@ public final class QueryDirectory {
         return writer.isProcess(member.nodeId(), member.incarnation());
     }
 
-    private static boolean isOwnedBy(QueryHandle query, Identity identity) {
-        return query.isOwnedBy(identity.owner());
+    private static void requireOwner(QueryHandle query, Identity identity) {
+        if (!query.isOwnedBy(identity.owner())) {
+            Identity.Renewal renewal = identity.renewal();
+            throw renewal != null && query.isOwnedBy(renewal.owner())
+                    ? new UnverifiedRenewalException()
+                    : createNotFound();
+        }
     }
 
     private static LtqException createNotFound() {

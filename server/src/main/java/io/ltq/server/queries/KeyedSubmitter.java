@@ -38,8 +38,8 @@ final class KeyedSubmitter {
 
     /** {@code responder} sends the response if the query, new or not, is on this node. */
     Future<?> submitQuery(
-            ApiCall call, Identity identity, QueryRequest request, Function<QueryHandle, Future<Void>> responder) {
-        return new KeyedCall(call, identity.bindTo(request.podCredential()), request, responder).submitQuery();
+            ApiCall call, Identity owner, QueryRequest request, Function<QueryHandle, Future<Void>> responder) {
+        return new KeyedCall(call, owner, request, responder).submitQuery();
     }
 
     /** Keeps a query from starting because its key belongs to {@link #queryId}. */
@@ -71,7 +71,8 @@ final class KeyedSubmitter {
             this.request = request;
             this.responder = responder;
             user = Objects.requireNonNullElseGet(owner.user(), call::getClientAddress);
-            key = IdempotencyKey.parseKey(call.getRequest().headers().getAll(IdempotencyKey.HEADER), owner.owner());
+            key = IdempotencyKey.parseKey(
+                    call.getRequest().headers().getAll(IdempotencyKey.HEADER), owner.getKeyOwner());
         }
 
         Future<Void> submitQuery() {

@@ -7,6 +7,7 @@ import io.ltq.api.LtqException;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
+import io.ltq.api.TokenClaims;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.Identity;
@@ -67,9 +68,12 @@ public final class QueryEndpoints {
             return EventSource.streamEvents(call, query, 0);
         };
         if (call.getRequest().headers().contains(IdempotencyKey.HEADER)) {
-            return authenticateUser(call)
-                    .compose(identity ->
-                            keyedSubmitter.submitQuery(call, identity, call.decodeJson(QueryRequest.class), responder));
+            return authenticateUser(call).compose(identity -> {
+                QueryRequest request = call.decodeJson(QueryRequest.class);
+                PodCredential credential = request.podCredential();
+                Identity owner = credential == null ? identity : bindIdentity(identity, call, credential);
+                return keyedSubmitter.submitQuery(call, owner, request, responder);
+            });
         }
         submitter.requireCapacity(call);
         return authenticateUser(call)
@@ -169,16 +173,16 @@ public final class QueryEndpoints {
             Identity identity,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
+        PodCredential renewal = intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null;
         return queryRouter.routeCall(
-                call, call.getPathParameter("id"), bindIdentity(identity, call, intent), intent, responder);
+                call, call.getPathParameter("id"), bindIdentity(identity, call, renewal), intent, responder);
     }
 
-    /** The header wins, so that a resume can replace the credential to which the query belongs. */
-    private static Identity bindIdentity(Identity identity, ApiCall call, QueryIntent intent) {
+    /** The header wins, so that a resume or a repeated submission can replace the credential to which the query belongs. */
+    private static Identity bindIdentity(Identity identity, ApiCall call, @Nullable PodCredential renewal) {
         String header = call.getRequest().getHeader(PodCredential.HEADER_NAME);
         PodCredential owner = header == null ? null : JsonBodies.decodeObject(header, PodCredential.class);
-        PodCredential renewal = intent instanceof QueryIntent.Resume resume ? resume.podCredential() : null;
-        if (identity.owner() == null && Identity.haveDifferentUsers(owner, renewal)) {
+        if (identity.owner() == null && TokenClaims.haveDifferentUsers(owner, renewal)) {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST,
                     "podCredential belongs to another user than the credential in " + PodCredential.HEADER_NAME);

@@ -4,15 +4,19 @@ import com.google.common.collect.Comparators;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.Identity;
+import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.directory.QueryReleasedException;
+import io.ltq.server.directory.UnverifiedRenewalException;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,10 +29,12 @@ public final class QueryRouter {
 
     private final QueryDirectory directory;
     private final Forwarder forwarder;
+    private final RenewalVerifier renewals;
 
-    public QueryRouter(QueryDirectory directory, Forwarder forwarder) {
+    public QueryRouter(QueryDirectory directory, Forwarder forwarder, Authenticator authenticator) {
         this.directory = directory;
         this.forwarder = forwarder;
+        renewals = new RenewalVerifier(authenticator);
     }
 
     Future<?> routeCall(
@@ -42,6 +48,19 @@ public final class QueryRouter {
 
     /** Makes one attempt of {@link #routeCall}. */
     Future<Void> attemptCall(
+            ApiCall call,
+            String queryId,
+            Identity owner,
+            QueryIntent intent,
+            Function<QueryLocation.Local, Future<Void>> responder) {
+        return serveOrForwardCall(call, queryId, owner, intent, responder)
+                .recover(failure -> Failures.unwrapFailure(failure) instanceof UnverifiedRenewalException
+                        ? renewals.verifyRenewal(call, Objects.requireNonNull(owner.renewal()))
+                                .compose(verified -> serveOrForwardCall(call, queryId, verified, intent, responder))
+                        : Future.failedFuture(failure));
+    }
+
+    private Future<Void> serveOrForwardCall(
             ApiCall call,
             String queryId,
             Identity owner,

@@ -13,6 +13,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,20 @@ class AuthenticatorTest {
                 authenticator.authenticateOperator(createRequest("Bearer " + issuer.mintToken("alice"))),
                 ErrorCode.FORBIDDEN,
                 "operator");
+    }
+
+    @Test
+    void keepsSignInOnIfTheIssuerOfItsFirstPolicyIsRemoved() {
+        AtomicReference<List<String>> issuers = new AtomicReference<>(List.of(issuer.getUrl()));
+        Authenticator joined = new Authenticator(
+                new AuthConfig(List.of(), List.of(), false, List.of(), null, List.of()),
+                new Authenticator.ClusterServices(issuers::get, null, null),
+                Runnable::run,
+                clock);
+
+        issuers.set(List.of());
+
+        assertFailure(joined.authenticateUser(createRequest(null)), ErrorCode.INVALID_TOKEN, "Authorization");
     }
 
     /** Bearer tokens of listed issuers have no proof, and an issuer whose address is blocked needs no fetcher. */
