@@ -71,6 +71,11 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             }
 
             @Override
+            public void setZKDatabase(ZKDatabase defaultDatabase) {
+                super.setZKDatabase(new EpochRecoveringDatabase(this));
+            }
+
+            @Override
             public synchronized void start() {
                 super.start();
                 if (closed) {

@@ -23,6 +23,8 @@ import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class CoordinatorTest {
@@ -155,6 +157,34 @@ class CoordinatorTest {
                     () -> assertThatThrownBy(ensemble.getMember(0)::awaitTermination)
                             .hasMessageContaining("cannot write the transaction log"));
             assertThat(listZnodes(ensemble.createClients())).contains("committed");
+        }
+    }
+
+    /** A member that catches up logs the leader's transactions first, and then replaces its file of the epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("slow")
+    void restartsAllMembersAfterOneCrashedBeforeRecordingItsEpoch(boolean hasEmptyTemporaryFile) throws Exception {
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, null)) {
+            CoordinatorClients clients = ensemble.createClients();
+            createZnode(new CoordinatorClients(clients.getAddresses().subList(0, 1), null), "/committed");
+            for (int index = 0; index < 3; index++) {
+                ensemble.stopMember(index);
+            }
+            Path database = ensemble.getDataDirectory(0).resolve("version-2");
+            Files.writeString(database.resolve("currentEpoch"), "0");
+            if (hasEmptyTemporaryFile) {
+                Files.createFile(database.resolve("currentEpoch.tmp"));
+            }
+
+            for (int index = 0; index < 3; index++) {
+                ensemble.startMember(index);
+            }
+
+            for (CoordinatorAddress address : clients.getAddresses()) {
+                assertThat(listZnodes(new CoordinatorClients(List.of(address), null)))
+                        .contains("committed");
+            }
         }
     }
 

@@ -1,0 +1,14 @@
+# A coordinator that crashed while it caught up never started again
+
+**Found by** an independent test of the operator's tools, run by a model. Script: `operator-coordinator-crash-during-sync`.
+
+**Symptom.** It exited at every start with `The current epoch, 1, is older than the last zxid`. After their next restart, the other two then did not vote.
+
+**Cause.** A follower logs the leader's transactions, and then records their epoch in a file. ZooKeeper refuses a directory that a crash has left between the two steps.
+
+**Fix.** `EpochRecoveringDatabase` raises the recorded epoch to that of the last stored transaction. That is safe although the catch-up may be incomplete. The epoch
+claims only the history with which it began, and the log has that history before any transaction of the epoch. The accepted epoch would not be safe, since it is recorded before the catch-up.
+
+**Cost.** One check for a file at each start.
+
+**Test.** `CoordinatorTest.restartsAllMembersAfterOneCrashedBeforeRecordingItsEpoch`, whose two cases failed without the fix.
