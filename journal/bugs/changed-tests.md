@@ -45,7 +45,7 @@ All other scripts of the independent tests that the review could compare with th
 | `load-cold-keyed-queries.mjs` | Four processes send a quarter of the calls each | As strict: 800 calls a second for 15 s, the same nodes, tokens and distinct pods, and 1% beyond 2 s. The check for stalls covers all five processes. The clients start without a barrier, so the first moments can have a lower rate |
 | `faults-two-copy-log-blocks-resume.mjs` | The resume counts from its first row, not its first event | Stricter: the body of a 503 had counted as an event. The faults, the 400 seeds and the 8 s are the same, and no row at all fails |
 | `clients-shared-client-id-ends-grant.mjs` | No `Content-Type` without a body | As strict. It gave no verdict before |
-| The simulator's `Http1Connection` | An idle connection is closed after its last response is written | As strict: the close is as orderly as its contract says, and injected resets are unchanged. A healthy pod could cut a body. A client that never reads now keeps its connection. No test shows the change |
+| The simulator's `Http1Connection` | An idle connection is closed after its last response is written | As strict: the close is as orderly as its contract says, and injected resets are unchanged. A healthy pod could cut a body. A client that never reads now keeps its connection. [A later test](simulator-idle-close-cuts-response.md) shows the change |
 | `LimitTest`, `PrivateDocumentTest` | The runaway pattern got a back reference | Needed, since it now has an answer. Same texts and assertions |
 | `pod-credentials.test.ts` | The repeated first token is unexpired | Narrower, but repeating an expired token was [the bug](repeated-submission-expired-token.md). Two new cases require the renewed one. Those can start a second query, which the README lists |
 | `console.test.ts` | Enters the token before it reads the history after a reload | Needed: listing a user's draft without the token was the bug. Same assertions, and a new test for the next user |
@@ -55,3 +55,17 @@ All other scripts of the independent tests that the review could compare with th
 | `ResponseBudgetTest` | Two cases for decoded rows were rewritten | Both were added after b1da211b, for a budget that rows no longer share. The older cases lost no line |
 | `JsonAppenderTest`, `LtqClientTest`, `FunctionValuesTest`, `NonMemberTest` | More cases and assertions | Stricter |
 | `AdmissionPolicyTest`, admission's `SimulatedNode`, `FakePods`, `InMemoryLogStore`, `LogCluster`, `SigningPoolTest`, `TestCluster` | New signatures, and hooks whose defaults change nothing | No check changed |
+
+## Tests that had not been seen failing
+
+A model disabled each fix, one part at a time, and ran its tests.
+
+| Disabled | Failed |
+| --- | --- |
+| `LookupSlots`: the eviction; the release | One of the two cases of `LookupSlotsTest` each |
+| The verifier's corrections of 1005bd2a | 26 of the 27 cases of `VerifierAgreementTest` |
+| `RowBudget`: the whole fix; the limit; the choice of the slowest reader; counting a term once | One or two cases of `ResponseBudgetTest` each |
+| `RowBudget`: the release of a sent row; the exemption of a lone row | **None.** Each now has a case, which fails without it |
+| `RegexProgram`: declining empty repetitions; declining `(?c)`; the case folding of sequences. `MeteredRegex`: surrogate pairs | The newest cases of `RegexProgramTest`, each of them at least once |
+| `RegexProgram`: groups inside repetitions | Only `LongTextRegexTest` |
+| Comparing client ids; preferring the WebID; replacing an expired token | The case of `QueryCredentialTest` that each fix added |

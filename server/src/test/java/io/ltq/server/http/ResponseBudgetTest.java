@@ -121,6 +121,25 @@ class ResponseBudgetTest {
     }
 
     @Test
+    void releasesDecodedRowOnceItIsSent() {
+        openConnection("first", 0)
+                .chargeDecodedObjects(Map.of(new Object(), 60 * MIB), () -> {})
+                .run();
+
+        openConnection("second", 0).chargeDecodedObjects(Map.of(new Object(), 60 * MIB), () -> {});
+        openConnection("third", 0).chargeDecodedObjects(Map.of(new Object(), 30 * MIB), () -> {});
+
+        assertThat(closedNames).isEmpty();
+    }
+
+    @Test
+    void servesLoneDecodedRowBeyondLimit() {
+        openConnection("alone", 0).chargeDecodedObjects(Map.of(new Object(), 150 * MIB), () -> {});
+
+        assertThat(closedNames).isEmpty();
+    }
+
+    @Test
     void servesLoneLargeResultBesideDecodedRows() {
         openConnection("earlier row", 0).chargeDecodedObjects(Map.of(new Object(), MIB), () -> {});
         assertThat(openConnection("download", MIB / 16).tryChargeObject(new Object(), 150 * MIB))
