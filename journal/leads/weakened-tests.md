@@ -1,7 +1,7 @@
 # The tests that were weakened before 0.3.0
 
-An independent review, run by a model, compared each with the code at 9a765811. It only read: **every expected failure below is
-a prediction.** [test-review.md](../test-review.md) has the history, and [changed-tests.md](../bugs/changed-tests.md) the changes of 0.3.0.
+An independent review, run by a model, compared each with the code at 9a765811. It only read: **every expected failure under
+"Still owed" is a prediction.** The rows with measurements are from later runs. [test-review.md](../test-review.md) has the history, and [changed-tests.md](../bugs/changed-tests.md) the changes of 0.3.0.
 
 ## Restored
 
@@ -11,6 +11,11 @@ a prediction.** [test-review.md](../test-review.md) has the history, and [change
 | `AdmissionPolicyTest.doesNotTakeAStarvedQueryForASmallOne` | Present, and unchanged since 0.2.0 |
 | `LinkExplosionTest` | `endsFiftyQueriesThroughTheHubWithinTheirBudgets` runs without the earlier homepages. Only the test that allows no `busy` has them |
 | `ShardBalancingTest`, the upper bounds | 23% and 21% |
+| `PromiseChecker`, the reasons at a stalled pod and in an outage | Only `timeout`, `unreachable`, `pod_unavailable` and `deadline`, where any had passed. After an outage, only `pod_unavailable`, for 8 s instead of 10. Any `deadline` needs a query that lasted its timeout. In 1,120 runs (seeds 0-999, and 30 of each compound fault), this added one failure: seed 107, which is still owed. The predicted `pod_rate_limit` never occurred |
+| `LargeDocumentTest`, the two lone queries | Submitted once. Of 16 such queries that followed each other without a pause, on shared cores, none was refused |
+| `AdmissionPolicyTest.refusesComputationWhileRunningQueriesExceedTheirEstimates` | The case of 50 ms is back, and passes |
+| `BodyBacklogTest.fetchesAllBodiesFromServerThatLimitsStreamResets` | Fewer than 4,096 requests for 2,048 documents. Five runs, two of them on one shared core, made 2,367 to 2,547 |
+| `TurtleFuzzTest.agreesWithJenaOnValidDocuments` | 3,000 seeds, which pass |
 
 ## The strict form was wrong
 
@@ -24,6 +29,9 @@ a prediction.** [test-review.md](../test-review.md) has the history, and [change
 | `LargeDocumentTest` repeats its concurrent queries after `busy` | They overload one node on purpose, so `busy` is correct. Every accepted query must be complete |
 | `BatchingTest`, 34 ms instead of 10; the lower bounds of `ShardBalancingTest` | They state a tuning constant and a rule that were changed on purpose, and no promise. Both run on a simulated clock |
 | `WarmUpTest`, 120 s instead of 60 | It is another test, with two whole nodes, and the limit only detects a hang |
+| `PromiseChecker` accepts `deadline` at a hot pod | Without any fault, 29 of 30 seeds have one. [A short queue is never shed](../hot-pods.md#shedding), so a link that is found late can outlast the deadline. The pod limit is the cause, and the contract's `deadline` describes it. The manual had omitted this case |
+| `ClusterAdmissionTest` gives a greedy user 40%, not 35% | It gets 37.4%, beside 70% for the others. `CAPACITY` is no hard limit: 0.03% of the others' queries are refused, and the p99 latency ratios are 1.35 and 1.34 against the bound of 1.5. The test now also bounds the greedy user's latency, which is what promise 5 protects |
+| `AdmissionPolicyTest`, a burst of new deep templates | Three are admitted, and none is throttled at 9,000 URLs, where the old form allowed two. It belonged to a design that admitted 10-50 and throttled the rest. Promise 5 prefers refusal, and 9,000 URLs are one homepage. The test now asserts that none is throttled at that size, and all are beyond 25,000 |
 
 ## Still owed
 
@@ -34,28 +42,21 @@ Worst first. None of these changed in 0.3.0.
 | `FaultInjector` omits overlapping network faults | Remove the check of `nextNetworkFaultNanos`, and raise `MAX_DELAY_MILLIS` above the arrival bound | `pod limit`, by a retransmission that is also delayed. [The guarantees](../../docs/guarantees.md#what-the-pod-limit-assumes) exclude that by an assumption |
 | `FaultInjector` ends faults after 10 s | Add a compound fault that pauses a server for 150 s | `pod limit`, with up to 20 requests at once. Excluded in the same way |
 | `OverloadTest` asserts no latency, and leaves the CPU unsaturated | Drop `--target-utilization=0.25` on pinned cores. Bound the accepted queries' median by a multiple of that at 2 a second. Require 99% of the other users' queries, not half | Late queries while the nodes are cold. The scripts `load-costly-join-burst`, `load-large-document-burst` and `load-cold-keyed-queries` have such bounds, but CI runs none of them |
-| `PromiseChecker` accepts any reason at a stalled pod, and during a server's outage and the next 10 s | In `FaultInjector` and for `isStalled`, allow only `TIMEOUT`, `UNREACHABLE`, `POD_UNAVAILABLE` and `DEADLINE`. After an outage, allow only `POD_UNAVAILABLE`, for 5 s plus the fetch timeout, as `EntryVerifier` does | `degraded` with `pod_rate_limit`, where unanswered requests hold the permits, and with `timeout` just after an outage. Today even `parse_error` passes there |
-| `PromiseChecker` always accepts `deadline` at a hot pod | Remove `DEADLINE` from `isSaturation` | `degraded` for a request that was queued but not shed in time |
+| `PromiseChecker` accepts `timeout` for 8 s after an outage if a node's route to the pods is slow meanwhile | Remove that case from `mayOutlastOutage` | Measured: in seed 107 at 9518134a, a server's isolation ended at 16.3 s, and a node's packets were delayed by 2.8 s from 18.0 s on. Four queries that began from 16.7 to 19.7 s got "No connection". Probably no attempt completed between the two faults; that is not traced |
 | `LateRenewalTest` allows a removal at 800 ms | Use 800 ms, not 600, in `shortDelaysUnderOutdatedViewRemoveNoMember` | The layout version changes, since a rejected renewal doubles the silence. That costs a handover and no data. [The fix was rejected](../cluster-simulation.md#delays-under-an-outdated-view) for its writes |
 | `HotPodTest` ignores the refusals of its first round at 1,000 a second | Pass that round to `assertServedWithoutRefusal`, with the default warm-up | `busy` from cold JVMs |
 | Fault tests run without the default warm-up and the optimizing compiler, at 2 queries a second, with one token per viewer | Remove `--warm-up=0s` and `-XX:TieredStopAtLevel=1` from the system tests' `TestCluster`, and `--warm-up=8s` from `VirtualNetwork`. Set `FaultRun.QUERIES_PER_SECOND` to 4. Mint a token per call | Possibly `timeout` for the hub's profile on a starved node, which [stopped when the compiler was dropped](../fault-testing.md). Each start takes up to 20 s longer |
-| `LargeDocumentTest` also repeats a lone query after `busy` | Call `submitQuery` in `readsJsonLdOfThirtyMegabytes` and `readsManyTurtleDocumentsOfTwoMegabytes` | Probably none, unless the previous test has left work. The repetition can hide [an idle node that stays `busy`](../bugs/idle-cluster-stays-busy.md) for a while |
 | `FaultRun` verifies only accepted queries | Bound the share that is refused | `busy` just after a node's loss or cold start |
 | `PodSaturation` does not show saturation during a fault | Take the maximum only over the requests between the fault and the recovery | Short scenarios, in which a handover leaves only three permits |
 | CI runs simulation seeds 0-199, and 0-29 of each compound fault | Run `ClusterSimulationTest` with `-Dltq.firstSeed=200 -Dltq.seedCount=800`. The journal has no such run since 0.2.0 | Unknown. A change of timing has since exposed [a real bug](../bugs/retransmission-after-handover.md) and [a gap in the simulated TCP](fixes.md) |
 | Tests skip without namespaces, `/dev/net/tun`, libfaketime or the public data sets | Let `.ci/run` fail on any skip in the Surefire reports that a list does not name | None on a complete machine. CI installs libfaketime, but checks none of the others |
-| `ClusterAdmissionTest` gives a greedy user 40% | Lower the bound to `0.35 * CAPACITY` | It got 39% in 0.2.0. The other users' bounds are unchanged, so no promise depends on it |
-| `AdmissionPolicyTest`, a burst of new deep templates | Assert again that one or two tickets are not `isThrottled(9_000)` | Fails if three or four are admitted. The total fell from 10-50 to 2-4 |
-| `AdmissionPolicyTest.refusesComputationWhileRunningQueriesExceedTheirEstimates` | Add the case `"50, false"` again | None: since [the limit on computing queries](../bugs/overload-degrades-accepted-queries.md), two of 50 ms are `isContended` |
-| `BodyBacklogTest.fetchesAllBodiesFromServerThatLimitsStreamResets` | Add `assertThat(server.calls).hasSizeLessThan(2 * DOCUMENT_COUNT)` | None: at most 2,591 requests were measured for 2,048 documents |
-| `TurtleFuzzTest.agreesWithJenaOnValidDocuments` | 3,000 seeds, not 2,000 | None |
 
 ## Unexplained failures and gaps
 
 | Subject | State |
 | --- | --- |
 | `HotPodTest` under load | Unchanged, and it still fails on shared cores. The known cause is that tasks wait for a core, so admission refuses as it should. CI runs the system tests alone. Nothing separates that cause from a slower node |
-| `blamesNoPodForDelaysOverHttp1` | Unchanged, and the cause is not proven. Only [a stall of the simulator](../fetch-timeouts.md) reproduced it. A second candidate is now fixed: the simulator could close an idle HTTP/1.1 connection before it had sent the last response |
+| `blamesNoPodForDelaysOverHttp1` | Unchanged, and the cause is not proven. Only [a stall of the simulator](../fetch-timeouts.md) reproduced it. A second candidate is now fixed: [the simulator could close an idle HTTP/1.1 connection](../bugs/simulator-idle-close-cuts-response.md) before it had sent the last response |
 | The simulation omits the HTTP API, TLS, DNS, ZooKeeper and BookKeeper | Unchanged. Only the fault tests and the scripts on real processes cover them |
 | `VolatileDisk` reverts no directory operation | Unchanged, so a missing sync of a directory fails no test |
 | `AcceptQueueMonitor`'s constants, and the four classes for congestion | The load experiment was not repeated. A test of a server at its connection limit [found a bug](../bugs/idle-connections-starve-server.md) |

@@ -61,6 +61,7 @@ class BodyBacklogTest extends LoopbackFixture {
         lastBytesAllowed.complete(null);
 
         await().atMost(60, SECONDS).untilAsserted(() -> assertThat(fetchedCount).hasValue(DOCUMENT_COUNT));
+        assertThat(server.calls).hasSizeLessThan(2 * DOCUMENT_COUNT);
     }
 
     @Test

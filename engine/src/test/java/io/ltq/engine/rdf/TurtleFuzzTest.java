@@ -86,7 +86,7 @@ class TurtleFuzzTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void agreesWithJenaOnValidDocuments(boolean hasGraphs) {
-        Fuzzing.runSeeds(2_000, (random, seed) -> {
+        Fuzzing.runSeeds(3_000, (random, seed) -> {
             String text = generateDocument(random, hasGraphs);
             ParsedGraph.parseText("text/turtle", text)
                     .assertIsomorphicTo(

@@ -318,6 +318,9 @@ class AdmissionPolicyTest {
         tickets.forEach(ticket -> policy.recordUsage(ticket, new QueryUsage(0, 9_000, 0, 0)));
 
         assertThat(tickets).hasSizeBetween(2, 4);
+        assertThat(tickets)
+                .noneMatch(ticket -> ticket.isThrottled(9_000))
+                .allMatch(ticket -> ticket.isThrottled(Ticket.MAX_ORDINARY_WORK + 1));
         assertThat(tryAdmitQuery("ordinary")).isNotNull();
     }
 
@@ -396,7 +399,7 @@ class AdmissionPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"250, false", "5, true"})
+    @CsvSource({"250, false", "50, false", "5, true"})
     void refusesComputationWhileRunningQueriesExceedTheirEstimates(int cpuMillis, boolean expectedRoom) {
         runQuery("first", new QueryUsage(8, 0, 0, 0.02));
 

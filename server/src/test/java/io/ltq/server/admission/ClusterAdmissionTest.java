@@ -199,6 +199,7 @@ class ClusterAdmissionTest {
         assertThat(others.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
         assertThat(others.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
         assertThat(greedy.getAcceptedRate()).isBetween(0.2 * CAPACITY, 0.4 * CAPACITY);
+        assertThat(greedy.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
     }
 
     @Test

@@ -95,7 +95,7 @@ class LargeDocumentTest {
 
     @Test
     void readsJsonLdOfThirtyMegabytes() throws IOException {
-        assertComplete(runQuery(publishCopies(3, JSON_LD, createJsonLd(300_000))), 3);
+        assertComplete(submitQuery(createRequest(publishCopies(3, JSON_LD, createJsonLd(300_000)))), 3);
     }
 
     @Test
@@ -104,7 +104,7 @@ class LargeDocumentTest {
                 .mapToObj(index -> "<#item-%d> <urn:text> 'the text of item %d' .\n".formatted(index, index))
                 .collect(Collectors.joining("", "<#it> <urn:name> 'Name' .\n", ""));
 
-        assertComplete(runQuery(publishCopies(250, "text/turtle", turtle)), 250);
+        assertComplete(submitQuery(createRequest(publishCopies(250, "text/turtle", turtle))), 250);
     }
 
     /** Twenty queries a second each read 60 MB of JSON-LD with a remote context, which the query's own thread parses. */
@@ -160,12 +160,16 @@ class LargeDocumentTest {
         assertThat(end.rowCount()).isEqualTo(rowCount);
     }
 
-    /** Submits the query until it is accepted. */
-    private static QueryRecord runQuery(List<String> seeds) {
-        QueryRequest request = UserQuery.newRequestBuilder(NAMES_QUERY)
+    private static QueryRequest createRequest(List<String> seeds) {
+        return UserQuery.newRequestBuilder(NAMES_QUERY)
                 .setSeeds(seeds)
                 .setTimeoutMs(60_000)
                 .build();
+    }
+
+    /** Submits the query until it is accepted. */
+    private static QueryRecord runQuery(List<String> seeds) {
+        QueryRequest request = createRequest(seeds);
         return await().atMost(Conditions.TIMEOUT)
                 .until(() -> submitQuery(request), record -> !record.wasRefusedAsBusy());
     }

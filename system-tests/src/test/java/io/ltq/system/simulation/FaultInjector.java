@@ -7,7 +7,6 @@ import io.ltq.system.simulation.os.Host;
 import io.ltq.system.simulation.os.Network;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,12 @@ import java.util.function.Supplier;
 /** Draws faults, which overlap freely within the assumptions of the pod limit. Each ends by itself. */
 final class FaultInjector {
     static final int MAX_FAULT_MILLIS = 10_000;
+
+    /** The reasons that a pod without responses explains. */
+    static final Set<Reason> SILENCE_REASONS =
+            Set.of(Reason.TIMEOUT, Reason.UNREACHABLE, Reason.POD_UNAVAILABLE, Reason.DEADLINE);
+
+    static final Set<Reason> SLOW_ROUTE_REASONS = Set.of(Reason.DEADLINE);
 
     /** Leaves room in the arrival bound for the latency of a working path. */
     private static final int MAX_DELAY_MILLIS =
@@ -59,7 +64,7 @@ final class FaultInjector {
     void injectOwnerChangeAtPausedServer() {
         PodServer server = cluster.drawElement(cluster.servers);
         Host host = cluster.drawElement(cluster.nodeHosts);
-        recordOutage(server, EnumSet.allOf(Reason.class), pauseServer(server));
+        recordOutage(server, SILENCE_REASONS, pauseServer(server));
         simulation.schedule(simulation.drawDuration(1500), () -> injectProcessFault(host));
     }
 
@@ -74,7 +79,7 @@ final class FaultInjector {
             Duration delay = drawLongDelay();
             cluster.network.dropPackets(selectPathsToPods(host), loss);
             cluster.network.reroutePackets(selectPathsToPods(host), delay, delay);
-            cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), delay));
+            cluster.servers.forEach(server -> recordOutage(server, SLOW_ROUTE_REASONS, delay));
             if (random.nextBoolean()) {
                 simulation.schedule(simulation.drawDuration(1000), () -> killNode(host));
             }
@@ -97,7 +102,7 @@ final class FaultInjector {
                 cluster.network.delayPackets(selectPathsToPods(host), step, duration.minus(stepInterval));
                 simulation.schedule(simulation.drawDuration(3000), () -> pauseNode(host, beginFault("pause", host)));
             });
-            cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), duration));
+            cluster.servers.forEach(server -> recordOutage(server, SLOW_ROUTE_REASONS, duration));
             return duration;
         });
     }
@@ -111,7 +116,7 @@ final class FaultInjector {
         PodServer server = cluster.drawElement(cluster.servers);
         Duration hang = recordFault("hang the requests to", server.host, simulation.drawDuration(2000));
         server.hangRequests(hang);
-        recordOutage(server, EnumSet.allOf(Reason.class), hang);
+        recordOutage(server, SILENCE_REASONS, hang);
         Duration pause = simulation.drawDuration(MAX_FAULT_MILLIS).plusMillis(MAX_FAULT_MILLIS);
         simulation.schedule(
                 hang, () -> cluster.nodeHosts.forEach(host -> pauseNode(host, recordFault("pause", host, pause))));
@@ -166,7 +171,7 @@ final class FaultInjector {
         cluster.network.delayPackets(
                 toPodsOnly ? selectPathsToPods(host) : path -> path.source().equals(host), delay, duration);
         if (toPodsOnly) {
-            cluster.servers.forEach(server -> recordOutage(server, EnumSet.of(Reason.DEADLINE), duration));
+            cluster.servers.forEach(server -> recordOutage(server, SLOW_ROUTE_REASONS, duration));
         }
         return duration;
     }
@@ -210,7 +215,7 @@ final class FaultInjector {
             case 1 -> duration = isolateHost(server.host);
             default -> duration = pauseServer(server);
         }
-        recordOutage(server, EnumSet.allOf(Reason.class), duration);
+        recordOutage(server, SILENCE_REASONS, duration);
     }
 
     private Duration pauseServer(PodServer server) {

@@ -9,6 +9,7 @@ import io.ltq.api.Completeness;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reason;
 import io.ltq.fetch.SendAuthority;
@@ -21,12 +22,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the five promises against the records of pods and clients. It reads no state of a node. */
 final class PromiseChecker {
-    /** For how long after an outage its pods may still be failed or skipped. */
-    private static final Duration OUTAGE_RECOVERY_TIME = Duration.ofSeconds(10);
+    /** For how long after an outage its pods may still be skipped: a last timeout, and the pause that follows it. */
+    private static final Duration OUTAGE_RECOVERY_TIME =
+            Duration.ofSeconds(5).plusMillis(QueryRequest.DEFAULT_FETCH_TIMEOUT_MS);
 
     private final World world;
     private final PodRecord pods;
@@ -141,15 +144,30 @@ final class PromiseChecker {
 
     /** A fault of a node may cost time, but no document. */
     private boolean isCausedByPod(Reason reason, int pod, FeedRecord query) {
+        if (reason == Reason.DEADLINE
+                && TimeUnit.NANOSECONDS.toMillis(query.endedNanos - query.submittedNanos)
+                        < QueryRequest.DEFAULT_TIMEOUT_MS) {
+            return false;
+        }
         boolean isSaturation =
                 reason == Reason.POD_RATE_LIMIT || reason == Reason.ANONYMOUS_COPY || reason == Reason.DEADLINE;
+        // A slow route can delay the first connection after an outage; see journal/leads/weakened-tests.md.
+        boolean mayOutlastOutage = reason == Reason.POD_UNAVAILABLE
+                || (reason == Reason.TIMEOUT
+                        && streamOutages(pod, query, Duration.ZERO)
+                                .anyMatch(outage -> outage.reasons().equals(FaultInjector.SLOW_ROUTE_REASONS)));
         return (isSaturation && world.isHot(pod))
-                || world.isStalled(pod)
-                || outages.stream()
-                        .anyMatch(outage -> outage.serverIndex() == world.getServerIndex(pod)
-                                && outage.reasons().contains(reason)
-                                && outage.startNanos() <= query.endedNanos
-                                && outage.endNanos() + OUTAGE_RECOVERY_TIME.toNanos() >= query.submittedNanos);
+                || (world.isStalled(pod) && FaultInjector.SILENCE_REASONS.contains(reason))
+                || streamOutages(pod, query, mayOutlastOutage ? OUTAGE_RECOVERY_TIME : Duration.ZERO)
+                        .anyMatch(outage -> outage.reasons().contains(reason));
+    }
+
+    /** Returns the outages of {@code pod} that overlap {@code query} if they are extended by {@code recoveryTime}. */
+    private Stream<FaultInjector.Outage> streamOutages(int pod, FeedRecord query, Duration recoveryTime) {
+        return outages.stream()
+                .filter(outage -> outage.serverIndex() == world.getServerIndex(pod)
+                        && outage.startNanos() <= query.endedNanos
+                        && outage.endNanos() + recoveryTime.toNanos() >= query.submittedNanos);
     }
 
     private <T> void checkMultiset(String name, FeedRecord query, Collection<T> actual, Collection<T> expected) {
