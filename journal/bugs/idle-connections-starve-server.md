@@ -10,9 +10,21 @@
 - **Failed attempt:** the first version used the entries of `AcceptQueueMonitor`, in which a response clears all earlier requests. Its test
   still lost 4 of 20 documents. A pool writes to its newest connection first, so a burst is not accepted in the order of its requests.
 - **Not built:** closing without a probe, which would also postpone the timeouts of stalled pods on a healthy server, and closing all
-  idle connections after a second, which would make every burst connect again.
+  idle connections after a second, which would make a long read of one pod connect again every second.
 - **Cost:** up to two more connections a second per pool, without a request, while new connections wait for slow pods. A server that hangs
   just after it has responded times out about a second later. Throughput was not measured.
-- **What remains:** a pool closes nothing if none of its own requests waits, so one node's idle connections can still hold all workers
-  while another node waits (`load-idle-connections-starve-other-node`). By reasoning, the same holds if the listen backlog has no room for the probe.
 - **Test:** `AcceptQueueTest`.
+
+## Another node's idle connections
+
+- **Found by** an independent test of that fix, run by a model. Script: `load-idle-connections-starve-other-node`.
+- **Symptom:** one node's idle connections held all four workers, and another node listed a working pod as `timeout`.
+- **Cause:** a pool closed nothing unless one of its own requests waited.
+- **Fix:** a pool closes all its HTTP/1.1 connections but the last after 1.5 s without a request, instead of 30 s. That is half the default
+  fetch timeout, and longer than a connection waits for its pod's next permit. In the script, the document is read in 1.8 s.
+- **Not built:** probes by the pool that holds the connections, which over TLS cost more handshakes than they save, and a message to all
+  peers, which would not help other clients of the server.
+- **Cost:** a burst after 1.5 s without traffic connects again. HTTP/2 is not affected. Throughput and latency were not measured.
+- **What remains, by reasoning:** a request can still time out if its `fetchTimeoutMs` is below 1.5 s plus its response time, if the
+  server has no more workers than the nodes have pools for its origins, or if connections that are each used every second hold all workers.
+- **Test:** `AcceptQueueTest.closesIdleConnectionsThatKeepAnotherClientInTheAcceptQueue`.

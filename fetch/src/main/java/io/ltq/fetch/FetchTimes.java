@@ -28,6 +28,9 @@ public final class FetchTimes {
     /** A response or a wait in a queue that takes this long is late; a burst does not cause that. */
     public static final long LATE_NANOS = SECONDS.toNanos(1);
 
+    /** Half the default fetch timeout, and longer than a connection waits for its pod's next permit. */
+    public static final long HTTP1_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(QueryRequest.DEFAULT_FETCH_TIMEOUT_MS) / 2;
+
     /** The pause before a pod, name server or issuer is asked again for what it has refused without naming a time. */
     public static final long BACKOFF_NANOS = SECONDS.toNanos(1);
 

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +33,38 @@ class AcceptQueueTest extends LoopbackFixture {
 
             assertThat(results.stream().map(CompletableFuture::join).filter(FetchResult.Missed.class::isInstance))
                     .isEmpty();
+        }
+    }
+
+    /** The relay never closes an idle connection, and the pool's last one expires only after 30 s. */
+    @Test
+    void closesIdleConnectionsThatKeepAnotherClientInTheAcceptQueue() throws Exception {
+        int maxConnectionCount = 4;
+        List<Call> calls = new ArrayList<>();
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            synchronized (calls) {
+                calls.add(call);
+                if (calls.size() == maxConnectionCount) {
+                    calls.forEach(Call::sendTurtle);
+                } else if (calls.size() > maxConnectionCount) {
+                    call.sendTurtle();
+                }
+            }
+        });
+        try (PausingRelay relay = new PausingRelay(server.getPort(), maxConnectionCount)) {
+            setPodOrigins(List.of(relay.getOrigin()));
+            assertThat(fetchDocuments(
+                            createUrls(maxConnectionCount, index -> relay.getOrigin() + "/pod/" + index), null))
+                    .hasOnlyElementsOfType(FetchResult.Fetched.class);
+
+            HttpRequest request = HttpRequest.newBuilder(URI.create(relay.getOrigin() + "/other/doc"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .timeout(Duration.ofSeconds(20))
+                    .build();
+            assertThat(HttpClient.newHttpClient()
+                            .send(request, BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(200);
         }
     }
 

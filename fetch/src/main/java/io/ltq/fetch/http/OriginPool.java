@@ -1,5 +1,7 @@
 package io.ltq.fetch.http;
 
+import static io.ltq.fetch.FetchTimes.HTTP1_IDLE_TIMEOUT_NANOS;
+
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
@@ -183,6 +185,21 @@ final class OriginPool {
         while (hasIdleConnections() && nowNanos - available.getFirst().idleSinceNanos >= minIdleNanos) {
             available.getFirst().closeConnection(Failure.CLOSED_BY_CLIENT);
         }
+    }
+
+    /**
+     * Closes the expired HTTP/1.1 connections except the last. Each may hold one of the server's workers, for which another pool
+     * or node waits. Returns whether several connections remain.
+     */
+    boolean closeExpiredConnections(long nowNanos) {
+        while (establishedCount > 1
+                && hasIdleConnections()
+                && !needsIdleConnections()
+                && available.getFirst() instanceof Http1Connection oldest
+                && nowNanos - oldest.idleSinceNanos >= HTTP1_IDLE_TIMEOUT_NANOS) {
+            oldest.closeConnection(Failure.CLOSED_BY_CLIENT);
+        }
+        return establishedCount > 1;
     }
 
     /** Returns whether an HTTP/1.1 connection has no request. */

@@ -72,6 +72,9 @@ public final class PodHttpClient implements AutoCloseable {
     /** The connections that may have requests whose arrival is unconfirmed. */
     private final Set<Http2Connection> monitoredConnections = new LinkedHashSet<>();
 
+    /** The HTTP/1.1 pools that may have several connections. */
+    private final Set<OriginPool> expandedPools = new LinkedHashSet<>();
+
     private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
     private long lastReviewPeriod;
@@ -239,6 +242,9 @@ public final class PodHttpClient implements AutoCloseable {
 
     void addConnection(Connection connection) {
         connections.add(connection);
+        if (connection instanceof Http1Connection && connection.pool.getEstablishedCount() > 1) {
+            expandedPools.add(connection.pool);
+        }
         counters.addCount(FetchCounter.CONNECTIONS_OPENED, 1);
         if (closed) {
             connection.closeConnection(Failure.AUTHORITY_LOST);
@@ -299,6 +305,7 @@ public final class PodHttpClient implements AutoCloseable {
             }
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
             backlogMonitor.reviewPools(clock.getNanos());
+            expandedPools.removeIf(pool -> !pool.closeExpiredConnections(clock.getNanos()));
         }
     }
 
