@@ -12,6 +12,20 @@
   [a bug of every handover](retransmission-after-handover.md).
 - **Cost:** while a node has no other traffic, it and up to three others each open a connection every 2 s to a server that is down,
   until about 10 s after the last failed request.
-- **What remains:** until the handover, the node's pods are listed as failed. A node that reaches some servers but not others keeps
-  its pods: otherwise any server could move them by refusing one address. For that reason at most half of the nodes hand over.
 - **Test:** `RouteHandoverTest`.
+
+## One server refuses the node
+
+- **Found by** a review of that fix. Script: `faults-one-server-refuses-node`.
+- **Symptom:** a firewall rejected one node's connections to one of two servers. After 40 s, a query still listed 8 of 60 working pods as `unreachable`.
+- **Cause:** a response of any pod ended the suspicion, so that no server could move pods by refusing one address.
+- **Fix:** a second `RouteFailureDetector` probes the origins that a pod pattern names without a wildcard, one at a time. Only a response or a
+  connection of the same origin ends its suspicion. The operator chooses those origins, so a user's own server still moves nothing. In the script, queries are complete after 15 s.
+- **Not built:** moving only that server's pods. Permits belong to shards, which an origin can share with others, so that needs a second kind of handover.
+- **Cost:** the other nodes carry all of that node's pods. While a named server is down, each node that needs it, and three others, probe it
+  every 2 s. Such a node reads the heartbeats of those three, and all heartbeats only once one of them has connected.
+
+## What remains
+
+Until the handover, the node's pods are listed as failed. Each named server that is down delays it by about 10 to 15 s. At most half of the nodes
+hand over, so that no server can drain the cluster. A node keeps its pods if the server that refuses it is not named, or refuses it with an HTTP status.

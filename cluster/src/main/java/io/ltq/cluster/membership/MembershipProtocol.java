@@ -11,18 +11,20 @@ import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.MemberState;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
+import io.ltq.cluster.membership.view.RouteReport;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.RouteMonitor;
+import io.ltq.fetch.RouteMonitor.Scope;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +67,7 @@ final class MembershipProtocol {
     private Supplier<CompletableFuture<Void>> sendBarrier = CompletableFuture::new;
     private FailureDetector detector;
     private LateRenewalDetector lateRenewals;
-    private @Nullable RouteFailureDetector routeFailures;
+    private List<RouteFailureDetector> routeDetectors = List.of();
     private Phase phase = Phase.STARTING;
     private int acknowledgedLayoutVersion = -1;
     private int lastRegistrationId = NO_REGISTRATION;
@@ -114,7 +116,9 @@ final class MembershipProtocol {
 
     /** {@code thread} must run its tasks on the membership thread. */
     void monitorRoutes(RouteMonitor monitor, Executor thread) {
-        routeFailures = new RouteFailureDetector(monitor, thread, time.getNanos());
+        routeDetectors = Stream.of(Scope.values())
+                .map(scope -> new RouteFailureDetector(monitor, scope, thread, time.getNanos()))
+                .toList();
     }
 
     CompletableFuture<Void> handOverPods() {
@@ -164,6 +168,8 @@ final class MembershipProtocol {
         ClusterView view = table.getView();
         Registration self = table.getSelf();
         long startNanos = time.getNanos();
+        Map<Scope, RouteReport> routeReports = new EnumMap<>(Scope.class);
+        routeDetectors.forEach(routes -> routes.addReport(routeReports));
         Heartbeat heartbeat = new Heartbeat(
                 view.layout().version(),
                 acknowledgedLayoutVersion,
@@ -172,8 +178,7 @@ final class MembershipProtocol {
                 slowNetwork.getRoundTripMillis(),
                 authority.isIdle(startNanos),
                 time.getEpochMillis(),
-                routeFailures == null ? List.of() : routeFailures.getUnreachableOrigins(),
-                routeFailures == null ? Set.of() : routeFailures.getUnroutedIds());
+                routeReports);
         handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
             detector.recordQuorumResponse(time.getNanos());
             lateRenewals.recordRenewal(startNanos, time.getNanos());
@@ -195,9 +200,11 @@ final class MembershipProtocol {
         ClusterView view = getView();
         List<Integer> ids = slowNetwork.needsAllHeartbeats()
                         || clockSkew.needsAllHeartbeats()
-                        || (routeFailures != null && routeFailures.needsAllHeartbeats())
+                        || routeDetectors.stream().anyMatch(RouteFailureDetector::needsAllHeartbeats)
                 ? view.listRegistrationIds()
-                : createPlanner().selectMonitoredIds();
+                : createPlanner()
+                        .selectMonitoredIds(
+                                routeDetectors.stream().anyMatch(RouteFailureDetector::hasUnreachableOrigins));
         handleSuccess(store.readHeartbeats(view, ids), heartbeats -> {
             if (isCurrentCluster(view)) {
                 detector.recordHeartbeats(getView(), heartbeats, time.getNanos());
@@ -208,9 +215,8 @@ final class MembershipProtocol {
                 Registration self = authority.getTable().getSelf();
                 int selfId = self == null ? NO_REGISTRATION : self.id();
                 clockSkew.recordHeartbeats(current, selfId, memberCount, time.getEpochMillis(), time.getNanos());
-                if (routeFailures != null) {
-                    routeFailures.recordHeartbeats(current, selfId, memberCount, time.getNanos());
-                }
+                routeDetectors.forEach(
+                        routes -> routes.recordHeartbeats(current, selfId, memberCount, time.getNanos()));
                 Proposal removal = createPlanner().planRemoval();
                 submitProposal(removal != null ? removal : new Proposal(planOwnChanges()));
             }
@@ -279,7 +285,7 @@ final class MembershipProtocol {
         return joined.isDone()
                 && (slowNetwork.isSelfSlow()
                         || clockSkew.isSelfSkewed()
-                        || (routeFailures != null && routeFailures.isSelfUnrouted()));
+                        || routeDetectors.stream().anyMatch(RouteFailureDetector::isSelfUnrouted));
     }
 
     private ClusterView planJoin() {

@@ -1,9 +1,12 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.RouteReport;
 import io.ltq.fetch.RouteMonitor;
+import io.ltq.fetch.RouteMonitor.Scope;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether this node should own no pod because it cannot connect to origins to which another member can. It probes its
- * suspect origins and publishes them in its heartbeat. The members that read it probe them too, and publish their success.
+ * Decides whether this node should own no pod because it cannot connect to origins to which another member can. It probes the
+ * suspect origins of one {@link Scope} and publishes them in its heartbeat. The members that read it probe them too, and publish their success.
  *
  * <p>Invariant: only another member's successful connection counts against this node, so a server that is down causes no
  * handover. See journal/bugs/node-without-route.md. Confined to the membership thread.
@@ -62,11 +65,16 @@ final class RouteFailureDetector {
     }
 
     private final RouteMonitor monitor;
+    private final Scope scope;
     private final Executor thread;
     private final RejoinBackoff recoveryBackoff;
     private final Map<Integer, ProbeSeries> peerProbesById = new HashMap<>();
     private ProbeSeries ownProbes;
     private List<String> unreachableOrigins = List.of();
+
+    /** Whether another member can connect to one of {@link #unreachableOrigins}. */
+    private boolean reportedByPeer;
+
     private boolean confirmed;
 
     /** The failed probes since {@link #confirmed} last changed. */
@@ -74,8 +82,9 @@ final class RouteFailureDetector {
 
     private boolean selfUnrouted;
 
-    RouteFailureDetector(RouteMonitor monitor, Executor thread, long nowNanos) {
+    RouteFailureDetector(RouteMonitor monitor, Scope scope, Executor thread, long nowNanos) {
         this.monitor = monitor;
+        this.scope = scope;
         this.thread = thread;
         recoveryBackoff = new RejoinBackoff(nowNanos);
         ownProbes = new ProbeSeries(nowNanos);
@@ -84,8 +93,11 @@ final class RouteFailureDetector {
     /** Records one read of {@code heartbeats}, by registration id, in a view with {@code memberCount} members. */
     void recordHeartbeats(Map<Integer, Heartbeat> heartbeats, int selfId, int memberCount, long nowNanos) {
         probeForPeers(heartbeats, selfId, nowNanos);
-        List<String> suspectOrigins = monitor.listSuspectOrigins();
-        if (suspectOrigins.isEmpty() || memberCount == 1) {
+        List<String> suspectOrigins = monitor.listSuspectOrigins(scope);
+        // The probes of one named origin are no evidence about the next.
+        boolean isReplaced =
+                scope == Scope.NAMED_ORIGIN && hasUnreachableOrigins() && !unreachableOrigins.equals(suspectOrigins);
+        if (suspectOrigins.isEmpty() || isReplaced || memberCount == 1) {
             resetProbes(nowNanos);
         } else {
             updateConfirmation(heartbeats, selfId, memberCount);
@@ -104,20 +116,24 @@ final class RouteFailureDetector {
         }
     }
 
-    List<String> getUnreachableOrigins() {
-        return unreachableOrigins;
-    }
-
-    /** Returns the registrations for which the last probe connected to one of their unreachable origins. */
-    Set<Integer> getUnroutedIds() {
-        return peerProbesById.entrySet().stream()
+    /** Adds this node's report to {@code reports} unless it is empty. */
+    void addReport(Map<Scope, RouteReport> reports) {
+        Set<Integer> unroutedIds = peerProbesById.entrySet().stream()
                 .filter(entry -> entry.getValue().connected)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+        if (hasUnreachableOrigins() || !unroutedIds.isEmpty()) {
+            reports.put(scope, new RouteReport(unreachableOrigins, unroutedIds));
+        }
     }
 
-    boolean needsAllHeartbeats() {
+    boolean hasUnreachableOrigins() {
         return !unreachableOrigins.isEmpty();
+    }
+
+    /** Only the count of the members that hand over needs them, so a server that is down does not make every node read all. */
+    boolean needsAllHeartbeats() {
+        return reportedByPeer;
     }
 
     boolean isSelfUnrouted() {
@@ -129,27 +145,38 @@ final class RouteFailureDetector {
                 .keySet()
                 .removeIf(id -> heartbeats
                         .getOrDefault(id, Heartbeat.INITIAL)
+                        .getRouteReport(scope)
                         .unreachableOrigins()
                         .isEmpty());
         heartbeats.forEach((id, heartbeat) -> {
-            if (id != selfId && !heartbeat.unreachableOrigins().isEmpty()) {
+            List<String> origins = heartbeat.getRouteReport(scope).unreachableOrigins();
+            if (id != selfId && !origins.isEmpty()) {
                 peerProbesById
                         .computeIfAbsent(id, key -> new ProbeSeries(nowNanos))
-                        .probeIfDue(heartbeat.unreachableOrigins(), nowNanos, () -> {});
+                        .probeIfDue(origins, nowNanos, () -> {});
             }
         });
     }
 
-    /** At most half of the members hand over, so that a server that admits only some addresses cannot drain the cluster. */
+    /**
+     * At most half of the members hand over, so that a server that admits only some addresses cannot drain the cluster. Those
+     * that reach no origin have precedence.
+     */
     private void updateConfirmation(Map<Integer, Heartbeat> heartbeats, int selfId, int memberCount) {
-        Set<Integer> unroutedIds = heartbeats.values().stream()
-                .flatMap(heartbeat -> heartbeat.unroutedIds().stream())
-                .collect(Collectors.toSet());
-        boolean isConfirmed = unroutedIds.contains(selfId) && 2 * unroutedIds.size() <= memberCount;
+        Set<Integer> unroutedIds = collectUnroutedIds(heartbeats, scope);
+        reportedByPeer = unroutedIds.contains(selfId);
+        unroutedIds.addAll(collectUnroutedIds(heartbeats, Scope.ALL_ORIGINS));
+        boolean isConfirmed = reportedByPeer && 2 * unroutedIds.size() <= memberCount;
         if (isConfirmed != confirmed) {
             confirmed = isConfirmed;
             failedProbeCount = 0;
         }
+    }
+
+    private static Set<Integer> collectUnroutedIds(Map<Integer, Heartbeat> heartbeats, Scope scope) {
+        return heartbeats.values().stream()
+                .flatMap(heartbeat -> heartbeat.getRouteReport(scope).unroutedIds().stream())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private void recordOwnProbe(ProbeSeries probes, List<String> origins) {
@@ -161,7 +188,7 @@ final class RouteFailureDetector {
             failedProbeCount++;
         }
         if (probes.connected || (!confirmed && failedProbeCount >= DECISIVE_PROBE_COUNT)) {
-            monitor.clearSuspectOrigins();
+            monitor.clearSuspectOrigins(scope, origins);
             // A new failure may be recorded before the next read of the heartbeats.
             resetProbes(probes.nextProbeNanos);
         }
@@ -171,6 +198,7 @@ final class RouteFailureDetector {
     private void resetProbes(long nowNanos) {
         ownProbes = new ProbeSeries(nowNanos + PROBE_INTERVAL_NANOS);
         unreachableOrigins = List.of();
+        reportedByPeer = false;
         confirmed = false;
         failedProbeCount = 0;
     }

@@ -37,8 +37,8 @@ record ViewPlanner(
         }
     }
 
-    /** Returns the registrations whose heartbeats this node needs. */
-    List<Integer> selectMonitoredIds() {
+    /** Returns the registrations whose heartbeats this node needs; with {@code includesMonitors}, also those that read its own. */
+    List<Integer> selectMonitoredIds(boolean includesMonitors) {
         ClusterView view = table.getView();
         List<Integer> ids = view.listRegistrationIds();
         Registration self = table.getSelf();
@@ -50,8 +50,9 @@ record ViewPlanner(
             return ids;
         }
         int selfIndex = ids.indexOf(self.id());
-        return IntStream.rangeClosed(1, Math.min(MONITORED_MEMBER_COUNT, ids.size()))
-                .mapToObj(distance -> ids.get((selfIndex + distance) % ids.size()))
+        return IntStream.rangeClosed(includesMonitors ? -MONITORED_MEMBER_COUNT : 1, MONITORED_MEMBER_COUNT)
+                .mapToObj(distance -> ids.get(Math.floorMod(selfIndex + distance, ids.size())))
+                .distinct()
                 .toList();
     }
 

@@ -1,35 +1,57 @@
 package io.ltq.fetch.http;
 
+import io.ltq.fetch.RouteMonitor.Scope;
+import io.ltq.fetch.pod.OriginRules;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The origins of the last failed and the last successful connection attempt of all event loops. Thread-safe. */
+/** The outcomes of the connection attempts of all event loops, as the suspects of each {@link Scope}. Thread-safe. */
 final class ConnectionHistory {
+    /** Each response searches {@link #failedNamedOrigins}. An origin that finds no room is recorded at a later failure. */
+    private static final int MAX_FAILED_NAMED_COUNT = 8;
+
+    private final CopyOnWriteArrayList<String> failedNamedOrigins = new CopyOnWriteArrayList<>();
     private volatile @Nullable String failedOrigin;
     private volatile @Nullable String connectedOrigin;
 
     /** Records an attempt that failed or was abandoned with {@code error}. An address that the policy blocks is no evidence. */
-    void recordFailure(String origin, Throwable error) {
-        if (!(error instanceof Connector.BlockedAddressException)) {
-            failedOrigin = origin;
+    void recordFailure(OriginRules rules, Throwable error) {
+        if (error instanceof Connector.BlockedAddressException) {
+            return;
+        }
+        failedOrigin = rules.origin();
+        if (rules.named() && failedNamedOrigins.size() < MAX_FAILED_NAMED_COUNT) {
+            failedNamedOrigins.addIfAbsent(rules.origin());
         }
     }
 
     void recordConnection(String origin) {
         connectedOrigin = origin;
-        clearFailure();
+        recordResponse(origin);
     }
 
-    /** Runs for each response, so it avoids a write to the shared cache line. */
-    void clearFailure() {
+    /** Runs for each response, so it avoids writes to the shared cache lines. */
+    void recordResponse(String origin) {
         if (failedOrigin != null) {
             failedOrigin = null;
         }
+        failedNamedOrigins.remove(origin);
     }
 
-    List<String> listSuspectOrigins() {
+    void clearSuspectOrigins(Scope scope, List<String> origins) {
+        switch (scope) {
+            case ALL_ORIGINS -> failedOrigin = null;
+            case NAMED_ORIGIN -> failedNamedOrigins.removeAll(origins);
+        }
+    }
+
+    List<String> listSuspectOrigins(Scope scope) {
+        if (scope == Scope.NAMED_ORIGIN) {
+            return failedNamedOrigins.stream().limit(1).toList();
+        }
         String failed = failedOrigin;
         return failed == null
                 ? List.of()

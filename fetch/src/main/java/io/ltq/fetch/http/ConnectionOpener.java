@@ -216,7 +216,7 @@ final class ConnectionOpener {
 
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
-            client.resources.connectionHistory.recordFailure(pool.rules.origin(), error);
+            client.resources.connectionHistory.recordFailure(pool.rules, error);
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException

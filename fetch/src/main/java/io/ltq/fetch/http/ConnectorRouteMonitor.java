@@ -21,13 +21,13 @@ public final class ConnectorRouteMonitor implements RouteMonitor {
     }
 
     @Override
-    public List<String> listSuspectOrigins() {
-        return connector.resources.connectionHistory.listSuspectOrigins();
+    public List<String> listSuspectOrigins(Scope scope) {
+        return connector.resources.connectionHistory.listSuspectOrigins(scope);
     }
 
     @Override
-    public void clearSuspectOrigins() {
-        connector.resources.connectionHistory.clearFailure();
+    public void clearSuspectOrigins(Scope scope, List<String> origins) {
+        connector.resources.connectionHistory.clearSuspectOrigins(scope, origins);
     }
 
     @Override

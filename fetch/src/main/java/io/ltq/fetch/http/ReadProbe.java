@@ -96,7 +96,7 @@ final class ReadProbe extends Evidence {
         });
         opening.whenComplete((channel, error) -> {
             if (error != null) {
-                client.resources.connectionHistory.recordFailure(rules.origin(), error);
+                client.resources.connectionHistory.recordFailure(rules, error);
                 connectError |= !current.isDone();
                 current.complete(isRefusal(error));
             } else if (channel.pipeline().get(SslHandler.class) != null) {

@@ -99,7 +99,7 @@ abstract class SentRequest implements Exchange.Handle {
     void recordResponse() {
         long nowNanos = connection.client.clock.getNanos();
         connection.pool.evidence.recordResponse(sentNanos, nowNanos);
-        connection.client.resources.connectionHistory.clearFailure();
+        connection.client.resources.connectionHistory.recordResponse(connection.pool.rules.origin());
         // With a congestion window of one segment, even a small body follows its head by a round trip.
         lastProgressNanos = Math.max(sentNanos, nowNanos - TRANSIT_NANOS);
         boundArrival(0);

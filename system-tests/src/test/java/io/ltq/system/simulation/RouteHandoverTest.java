@@ -4,9 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Outcome;
+import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.pod.PodLocator;
 import io.ltq.system.simulation.os.Host;
+import io.ltq.system.simulation.os.Network;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,14 +26,15 @@ import org.junit.jupiter.params.provider.ValueSource;
         disabledReason = "the simulated sockets report Linux's error numbers")
 class RouteHandoverTest {
     private final Simulation simulation = new Simulation(0);
-    private final List<String> addresses = SimulatedCluster.listServerAddresses(2);
-    private final List<String> origins =
+    private final List<String> addresses = SimulatedCluster.listServerAddresses(3);
+    private final List<String> allowedOrigins =
             addresses.stream().map(address -> "http://" + address).toList();
-    private final SimulatedCluster cluster = new SimulatedCluster(
-            simulation,
-            () -> 3,
-            new FetchPolicy(
-                    origins.stream().map(origin -> origin + "/*/").toList(), origins, List.of(), List.of(), true));
+    /** Those that a pod pattern names. */
+    private final List<String> origins = allowedOrigins.subList(0, 2);
+
+    private final FetchPolicy policy = new FetchPolicy(
+            origins.stream().map(origin -> origin + "/*/").toList(), allowedOrigins, List.of(), List.of(), true);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, () -> 3, policy);
     private final Host firstHost = cluster.nodeHosts.get(0);
     private int queryCount;
 
@@ -100,16 +104,70 @@ class RouteHandoverTest {
         assertThat(getLayoutVersion()).isEqualTo(layoutVersion);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatANamedServerBlocksHandsOverItsPodsUntilItConnects(boolean hasOtherFailures) {
+        runQueries(origins, 5);
+        PodServer unnamedServer = cluster.servers.get(2);
+        if (hasOtherFailures) {
+            unnamedServer.getProcess().kill();
+        }
+        blockHost(firstHost, cluster.servers.get(0), 70);
+        runQueries(allowedOrigins, 40);
+
+        assertThat(countShards(firstHost)).isZero();
+        assertThat(runQueries(origins, 20))
+                .allSatisfy(query ->
+                        assertThat(query.manifest).singleElement().matches(entry -> entry.outcome() == Outcome.ABSENT));
+
+        simulation.runFor(ofSeconds(30));
+        assertThat(countShards(firstHost)).isPositive();
+    }
+
     @Test
-    void nodeThatOneServerBlocksKeepsItsPods() {
+    void namedServerThatIsDownDoesNotHideOneThatBlocksANode() {
+        cluster.servers.get(1).getProcess().kill();
+        runQueries(origins.subList(1, 2), 5);
+        blockHost(firstHost, cluster.servers.get(0), 70);
+        runQueries(allowedOrigins, 60);
+
+        assertThat(cluster.nodeHosts).filteredOn(host -> countShards(host) == 0).containsExactly(firstHost);
+    }
+
+    @Test
+    void namedServerThatBlocksMostNodesCannotDrainThem() {
+        runQueries(origins, 5);
+        cluster.nodeHosts.subList(0, 2).forEach(host -> blockHost(host, cluster.servers.get(0), 200));
+
+        for (int index = 0; index < 60; index++) {
+            runQueries(origins, 1);
+            assertThat(cluster.nodeHosts)
+                    .filteredOn(host -> countShards(host) == 0)
+                    .hasSizeLessThan(2);
+        }
+    }
+
+    @Test
+    void nodeThatAnUnnamedServerBlocksKeepsItsPods() {
         int layoutVersion = getLayoutVersion();
         runQueries(origins.subList(1, 2), 10);
+        String unnamedOrigin = allowedOrigins.get(2);
+        int shard = PodLocator.of(policy).getShard(unnamedOrigin + "/");
+        Member owner = cluster.getNode(firstHost.getAddress()).membership.getOwner(shard);
         cluster.network.dropPackets(
-                path -> path.source().equals(firstHost) && path.target().equals(cluster.servers.get(0).host),
+                path -> path.source().getAddress().equals(owner.host())
+                        && path.target().equals(cluster.servers.get(2).host),
                 ofSeconds(60));
-        runQueries(origins.subList(0, 1), 50);
 
+        assertThat(runQueries(List.of(unnamedOrigin), 50))
+                .flatMap(query -> query.manifest)
+                .isNotEmpty()
+                .noneMatch(entry -> entry.outcome() == Outcome.ABSENT);
         assertThat(getLayoutVersion()).isEqualTo(layoutVersion);
+    }
+
+    private void blockHost(Host host, PodServer server, int seconds) {
+        cluster.network.dropPackets(new Network.Path(host, server.host)::equals, ofSeconds(seconds));
     }
 
     /** Submits four queries per second, each for another pod, and waits one more second. */

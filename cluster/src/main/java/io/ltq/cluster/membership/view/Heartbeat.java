@@ -2,7 +2,8 @@ package io.ltq.cluster.membership.view;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.List;
+import io.ltq.fetch.RouteMonitor.Scope;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -15,8 +16,7 @@ import java.util.Set;
  * @param roundTripMillis the median duration of the member's recent renewals
  * @param idle whether no server can hold an unread request that the member, or a former owner whom only it remembers, has sent
  * @param epochMillis the member's wall clock, or 0 if unknown
- * @param unreachableOrigins the origins to which the member's last probe could not connect, while no other origin responded
- * @param unroutedIds the registrations to one of whose {@code unreachableOrigins} the member could connect
+ * @param routeReports the results of the member's connection probes, without the empty ones
  */
 public record Heartbeat(
         int layoutVersion,
@@ -26,15 +26,17 @@ public record Heartbeat(
         int roundTripMillis,
         boolean idle,
         long epochMillis,
-        List<String> unreachableOrigins,
-        Set<Integer> unroutedIds) {
+        Map<Scope, RouteReport> routeReports) {
     /** The heartbeat of a member that has never held a lease. */
-    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0, false, 0, List.of(), Set.of());
+    public static final Heartbeat INITIAL = new Heartbeat(-1, -1, Set.of(), false, 0, false, 0, Map.of());
 
-    /** The coordinators keep the heartbeats of version 0.2.0, which lack the collections, across an upgrade. */
+    /** The coordinators keep the heartbeats of version 0.2.0, which lack {@code routeReports}, across an upgrade. */
     public Heartbeat {
-        unreachableOrigins = requireNonNullElse(unreachableOrigins, List.of());
-        unroutedIds = requireNonNullElse(unroutedIds, Set.of());
+        routeReports = requireNonNullElse(routeReports, Map.of());
+    }
+
+    public RouteReport getRouteReport(Scope scope) {
+        return routeReports.getOrDefault(scope, RouteReport.EMPTY);
     }
 
     /** Returns a heartbeat that may replace any later renewal, because it rules out a lease under no layout. */
@@ -47,7 +49,6 @@ public record Heartbeat(
                 roundTripMillis,
                 idle,
                 epochMillis,
-                unreachableOrigins,
-                unroutedIds);
+                routeReports);
     }
 }

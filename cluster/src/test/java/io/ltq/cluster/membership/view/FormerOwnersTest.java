@@ -49,7 +49,7 @@ class FormerOwnersTest {
         assertThat(draining.getFormerOwners().countRequests(inheritedShard, 0)).isEqualTo(MAX_IN_TRANSIT_COUNT);
 
         int version = draining.getView().layout().version();
-        Heartbeat heartbeat = new Heartbeat(version, version, Set.of(), false, 0, true, 0, List.of(), Set.of());
+        Heartbeat heartbeat = new Heartbeat(version, version, Set.of(), false, 0, true, 0, Map.of());
         ClusterView acknowledged = draining.getView().withAcknowledgements(Map.of(OTHER_ID, heartbeat));
 
         assertThat(createTable(acknowledged, draining, 0).getFormerOwners().countRequests(inheritedShard, 0))
