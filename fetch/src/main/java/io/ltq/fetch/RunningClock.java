@@ -64,6 +64,11 @@ public final class RunningClock {
         return stalledNanos;
     }
 
+    /** Returns the running time plus the stalls at the last update, by which a pod's own periods pass. */
+    public long getElapsedNanos() {
+        return runningNanos + stalledNanos;
+    }
+
     /** Returns the process's monotonic time at the last update; leases, deadlines and freshness use that clock. */
     public long getMonotonicNanos() {
         return monotonicNanos;

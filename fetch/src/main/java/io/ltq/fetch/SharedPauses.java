@@ -30,7 +30,11 @@ public final class SharedPauses {
     }
 
     /** {@code isStorageRoot} is whether the pod was discovered, so that another owner may not know it. */
-    public record Pause(Target target, Reason reason, boolean isStorageRoot, long remainingNanos) {}
+    public record Pause(Target target, Reason reason, boolean isStorageRoot, long remainingNanos) {
+        public Pause withRemainingNanos(long nanos) {
+            return new Pause(target, reason, isStorageRoot, nanos);
+        }
+    }
 
     private record Entry(Pause pause, long endNanos, long sequenceNumber, boolean isOwn) {}
 
@@ -132,10 +136,7 @@ public final class SharedPauses {
     }
 
     private @Nullable Pause findRemainder(Entry entry) {
-        Pause pause = entry.pause();
         long remainingNanos = entry.endNanos() - timeSource.getNanos();
-        return remainingNanos > 0
-                ? new Pause(pause.target(), pause.reason(), pause.isStorageRoot(), remainingNanos)
-                : null;
+        return remainingNanos > 0 ? entry.pause().withRemainingNanos(remainingNanos) : null;
     }
 }

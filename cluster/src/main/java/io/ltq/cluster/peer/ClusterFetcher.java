@@ -130,7 +130,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 new RequestSender(connection, context, router, bodyDownloader),
                 bodyDownloader,
                 new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget),
-                new PauseRelay(connection, localFetcher.getSharedPauses()),
+                new PauseRelay(connection, localFetcher.getSharedPauses(), context.time()),
                 new StorageRootRelay(connection, localFetcher.getSharedRoots()));
     }
 

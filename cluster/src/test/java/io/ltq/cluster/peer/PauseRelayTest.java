@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
 import static io.ltq.cluster.peer.PeerTestCluster.TIMEOUT;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -46,6 +47,25 @@ class PauseRelayTest {
         cluster.setMembers(List.of(peerNode, cluster.startNode(CONFIG, newcomer, 1)));
 
         awaitPauses(newcomer, pauses);
+    }
+
+    /** A step of only the receiver's clock is equivalent to a wait of each later message in its socket. */
+    @Test
+    void subtractsTheAgeOfItsMessageFromAPause() throws IOException {
+        ScriptedFetcher owner = new ScriptedFetcher();
+        ScriptedFetcher peer = new ScriptedFetcher();
+        cluster.startNode(CONFIG, owner, 1);
+        Node peerNode = cluster.startNode(CONFIG, peer, 1);
+        cluster.connectNodes();
+        Pause pause = new Pause(Target.ofPod("https://pods.test/a"), Reason.POD_UNAVAILABLE, true, MINUTES.toNanos(10));
+
+        long advancedOffsetNanos = peerNode.clockOffsetNanos + MINUTES.toNanos(5);
+        peerNode.clockOffsetNanos = advancedOffsetNanos;
+        owner.sharedPauses.addOwnPause(pause);
+
+        awaitPauses(peer, List.of(pause));
+        assertThat(peer.sharedPauses.findPause(pause.target()).remainingNanos())
+                .isBetween(MINUTES.toNanos(4), MINUTES.toNanos(6));
     }
 
     private static void awaitPauses(ScriptedFetcher fetcher, List<Pause> expectedPauses) {

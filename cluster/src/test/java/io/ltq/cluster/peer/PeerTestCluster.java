@@ -65,7 +65,7 @@ final class PeerTestCluster implements AutoCloseable {
         final EventLoopGroup eventLoops;
         final ClusterFetcher fetcher;
         final Set<Member> reportedMembers = ConcurrentHashMap.newKeySet();
-        final long clockOffsetNanos;
+        volatile long clockOffsetNanos;
         volatile boolean hasLease = true;
         volatile Executor backgroundExecutor = Runnable::run;
         private final Member self;

@@ -8,6 +8,7 @@ import io.ltq.api.Reason;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
+import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,15 @@ final class PauseKeeper {
     private final TimingWheel wheel;
     private final WaiterOutcomes outcomes;
     private final SharedPauses sharedPauses;
+    private final SharedStorageRoots sharedRoots;
 
-    PauseKeeper(RunningClock clock, TimingWheel wheel, WaiterOutcomes outcomes, SharedPauses sharedPauses) {
+    PauseKeeper(
+            RunningClock clock,
+            TimingWheel wheel,
+            WaiterOutcomes outcomes,
+            SharedPauses sharedPauses,
+            SharedStorageRoots sharedRoots) {
+        this.sharedRoots = sharedRoots;
         this.sharedPauses = sharedPauses;
         this.clock = clock;
         this.wheel = wheel;
@@ -41,7 +49,7 @@ final class PauseKeeper {
         boolean pausesCredential = reason == Reason.POD_RATE_LIMIT && !request.scope.isAnonymous();
         CredentialScope scope = pausesCredential ? request.scope : CredentialScope.ANONYMOUS;
         PodPauses pauses = getOrCreatePauses(pod);
-        String directoryKey = findDirectoryKey(pod, request.url);
+        String directoryKey = sharedRoots.containsRoot(pod.key) ? null : findDirectoryKey(pod, request.url);
         long podNanos = durationNanos;
         if (directoryKey != null) {
             PodPauses directory = pauses.getOrCreateDirectoryPauses(directoryKey);
@@ -52,7 +60,7 @@ final class PauseKeeper {
         addPause(pauses, scope, request.user, reason, podNanos);
         sharePauses(pauses, pod.key, !pod.location.matchedPattern() && pod.undiscovered == null, scope, request.user);
         if (request.isForIssuer() && !pausesCredential) {
-            pauses.pauseIssuer(clock.getNanos() + Math.min(durationNanos, BYSTANDER_PAUSE_NANOS));
+            pauses.pauseIssuer(clock.getElapsedNanos() + Math.min(durationNanos, BYSTANDER_PAUSE_NANOS));
         }
         withdrawPausedRequests(pod);
     }
@@ -95,7 +103,7 @@ final class PauseKeeper {
     /** Shares the pause of {@code scope}, and that of all scopes, which it may have caused. */
     private void sharePauses(PodPauses pauses, String key, boolean isStorageRoot, CredentialScope scope, String user) {
         // A short pause has ended before its pod can change its owner.
-        long remainingNanos = pauses.getOwnEndNanos(scope) - clock.getNanos();
+        long remainingNanos = pauses.getOwnEndNanos(scope) - clock.getElapsedNanos();
         if (remainingNanos > SendAuthority.WINDOW_NANOS) {
             sharedPauses.addOwnPause(new SharedPauses.Pause(
                     createTarget(key, scope, user), pauses.getOwnReason(scope), isStorageRoot, remainingNanos));
@@ -124,7 +132,9 @@ final class PauseKeeper {
 
     /** The anonymous {@code scope} stands for all scopes. */
     private void addPause(PodPauses pauses, CredentialScope scope, String user, Reason reason, long durationNanos) {
-        long endNanos = clock.getNanos() + durationNanos;
+        // A stall since the last update must not shorten the pause.
+        clock.updateTime();
+        long endNanos = clock.getElapsedNanos() + durationNanos;
         if (scope.isAnonymous()) {
             pauses.pausePod(endNanos, reason);
         } else {
@@ -138,7 +148,11 @@ final class PauseKeeper {
                 queued.endRequest(outcomes::resubmitWaiter);
             }
         }
-        wheel.schedulePod(pod, requireNonNull(pod.pauses).getNextEndNanos(clock.getNanos()));
+        schedulePod(pod, requireNonNull(pod.pauses).getNextEndNanos(clock.getElapsedNanos()));
+    }
+
+    private void schedulePod(Pod pod, long elapsedNanos) {
+        wheel.schedulePod(pod, elapsedNanos - clock.getStalledNanos());
     }
 
     /** Applies the pauses of an origin to a new pod that was discovered in it. */
@@ -147,16 +161,16 @@ final class PauseKeeper {
     }
 
     boolean isPaused(Pod pod, CredentialScope scope, DocumentUrl url) {
-        return pod.pauses != null && clock.getNanos() < pod.pauses.getEndNanos(scope, url);
+        return pod.pauses != null && clock.getElapsedNanos() < pod.pauses.getEndNanos(scope, url);
     }
 
     /** Holds or skips a waiter whose scope {@link #isPaused}. */
     void holdWaiter(Pod pod, Waiter waiter) {
         PodPauses pauses = requireNonNull(pod.pauses);
         if (waiter.canWait(
-                pauses.getEndNanos(waiter.scope, waiter.url) - clock.getNanos(), clock.getMonotonicNanos())) {
+                pauses.getEndNanos(waiter.scope, waiter.url) - clock.getElapsedNanos(), clock.getMonotonicNanos())) {
             pauses.holdWaiter(waiter);
-            wheel.schedulePod(pod, pauses.getEndNanos(waiter.scope, waiter.url));
+            schedulePod(pod, pauses.getEndNanos(waiter.scope, waiter.url));
         } else {
             outcomes.skipWaiter(waiter, pauses.getReason(waiter.scope, waiter.url));
         }
@@ -168,12 +182,12 @@ final class PauseKeeper {
         if (pauses == null) {
             return;
         }
-        pauses.releaseWaiters(clock.getNanos()).forEach(outcomes::resubmitWaiter);
-        long nextEndNanos = pauses.getNextEndNanos(clock.getNanos());
+        pauses.releaseWaiters(clock.getElapsedNanos()).forEach(outcomes::resubmitWaiter);
+        long nextEndNanos = pauses.getNextEndNanos(clock.getElapsedNanos());
         if (nextEndNanos == Long.MAX_VALUE) {
             pod.pauses = null;
         } else {
-            wheel.schedulePod(pod, nextEndNanos);
+            schedulePod(pod, nextEndNanos);
         }
     }
 }

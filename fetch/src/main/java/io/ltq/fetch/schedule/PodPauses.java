@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.Representation;
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pauses that a pod has asked for, and the waiters that they hold. A pause applies to one credential, or to the whole
  * pod. Where the storage root is unknown, each top-level directory has pauses of its own. Requests to an issuer obey only the
- * pauses that an issuer's responses have started, and those to a listed issuer obey none. Times are on the running clock. Confined to the pod's event loop.
+ * pauses that an issuer's responses have started, and those to a listed issuer obey none. Times are
+ * {@link RunningClock#getElapsedNanos}, since a pause also passes while this process is stalled. Confined to the pod's event loop.
  */
 final class PodPauses {
     private record CredentialPause(String user, long endNanos) {}

@@ -70,7 +70,7 @@ public final class PodScheduler {
         coalescer =
                 new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache, cacheBudget.getCacheCount());
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);
-        pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses);
+        pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses, sharedRoots);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
         renewals = new TokenRenewals(clock, outcomes);
         RetryPolicy retries = new RetryPolicy(clock, counters, outcomes, pauses, stragglers, renewals);

@@ -137,9 +137,16 @@ final class StorageDiscovery {
         return pod != null && !pod.location.matchedPattern();
     }
 
-    /** Accepts {@code rootIri} only if it is an ancestor of the URL whose response named it, below the origin's root. */
+    /**
+     * Accepts {@code rootIri} only if it is an ancestor of the URL whose response named it. The origin's root keeps the origin's
+     * limit, so it is only recorded, for {@link PauseKeeper}.
+     */
     private void addRoot(PodRequest request, String rootIri) {
         DocumentUrl rootUrl = DocumentUrl.parse(rootIri);
+        String originKey = request.location.podKey();
+        if (rootUrl != null && rootUrl.text().equals(originKey + "/") && !sharedRoots.containsRoot(originKey)) {
+            sharedRoots.addOwnRoot(originKey);
+        }
         List<String> rootKeys = rootUrl == null ? List.of() : listPrefixKeys(rootUrl);
         if (rootKeys.isEmpty()
                 || !listPrefixKeys(request.url).contains(rootKeys.get(0))

@@ -58,7 +58,7 @@ final class WriteGate {
         PermitGrant grant = permits.getGrant(request.location);
         boolean permitted = request.locator.equals(host.getLocator())
                 && request.isNeeded()
-                && (pod.pauses == null || nowNanos >= pod.pauses.getEndNanos(request.scope, request.url))
+                && (pod.pauses == null || clock.getElapsedNanos() >= pod.pauses.getEndNanos(request.scope, request.url))
                 && !discovery.belongsToOtherPod(request)
                 && pod.limiter.tryUseReservation(grant, nowNanos);
         if (!permitted) {

@@ -131,6 +131,39 @@ class PauseTest {
         assertThat(pods.arrivals).hasSizeLessThan(40);
     }
 
+    @Test
+    void endsPauseWhileTheProcessIsStalled() {
+        pods.responder = arrival -> Reply.of(arrival.timeMs() == 0 ? 503 : 200, 10, "retry-after", "30");
+        pods.fetchDocument("alice", "/pod/doc");
+
+        pods.nowMs += 15_000;
+        assertThat(pods.fetchDocument("bob", "/pod/doc").getReason()).isEqualTo(Reason.POD_UNAVAILABLE);
+        pods.nowMs += 10_000;
+
+        Demand demand = pods.fetchDocument("bob", "/pod/doc");
+        assertThat(demand.isRead()).isTrue();
+        assertThat(demand.endMs).isBetween(30_000L, 30_100L);
+    }
+
+    /** The refusal itself has no Link field, as that of a proxy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausesWholeOriginWhoseRootIsAStorage(boolean namesDescription) {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        String link = namesDescription
+                ? StorageDiscoveryTest.createDescriptionLink("/.well-known/solid")
+                : "<http://www.w3.org/ns/pim/space#Storage>; rel=\"type\"";
+        pods.responder = arrival -> Reply.of(200, 10, "link", link);
+        pods.fetchDocument("anonymous", namesDescription ? "/profile/card" : "/");
+        pods.runFor(10_000);
+        pods.responder = arrival -> Reply.of(429, 10, "retry-after", "60");
+        pods.fetchDocument("anonymous", "/posts/1");
+        pods.runFor(30_000);
+
+        assertThat(pods.fetchDocument("bob", "/likes/1").getReason()).isEqualTo(Reason.POD_RATE_LIMIT);
+        assertThat(pods.arrivals).hasSize(2);
+    }
+
     private void limitUsers(int seconds, String... users) {
         pods.responder = arrival ->
                 arrival.timeMs() < seconds * 1000L && Stream.of(users).anyMatch(arrival.authorization()::endsWith)

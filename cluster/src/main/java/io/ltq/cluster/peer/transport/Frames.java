@@ -78,7 +78,7 @@ public final class Frames {
     /** To the owner: session id, the credential that replaces the session's. */
     public static final byte CREDENTIAL = 40;
 
-    /** Both directions: a pause that a pod has asked for. */
+    /** Both directions: a time on the sender's clock, and what remained then of a pause that a pod has asked for. */
     public static final byte POD_PAUSE = 50;
 
     /** Both directions: the pod key of a discovered storage root. */

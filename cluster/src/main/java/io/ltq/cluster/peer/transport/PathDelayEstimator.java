@@ -41,6 +41,11 @@ final class PathDelayEstimator {
         roundTripNanos = hasPeerDifference ? differenceNanos + peerDifferenceNanos : 0;
     }
 
+    /** Returns the time since {@code peerNanos} on the peer's clock, less the idle transit time; 0 without a sample. */
+    long getAgeNanos(long peerNanos, long nowNanos) {
+        return hasSample ? Math.max(0, nowNanos - peerNanos - minDifferenceNanos) : 0;
+    }
+
     /** Records the difference that the peer observes in the opposite direction. */
     void recordPeerDifference(long differenceNanos) {
         hasPeerDifference = true;

@@ -77,6 +77,11 @@ public final class PeerConnection extends ByteToMessageDecoder {
         return Math.max(getStallNanos(), roundTripNanos < FetchTimes.TRANSIT_NANOS ? 0 : roundTripNanos);
     }
 
+    /** Returns for how long a message that the peer created at {@code peerNanos} has waited. Call it on the event loop. */
+    public long getAgeNanos(long peerNanos) {
+        return pathDelay.getAgeNanos(peerNanos, context.time().getNanos());
+    }
+
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
     private long getStallNanos() {
         long silenceNanos = silentTickCount * TICK_INTERVAL.toNanos();
