@@ -42,9 +42,11 @@ public final class AdmissionController implements AutoCloseable {
     /** The right of one query to run here. Its holder calls exactly one of the two methods. */
     public final class Permit {
         private final Ticket ticket;
+        private final long admittedAtNanos = machine.time().getNanos();
 
         private Permit(Ticket ticket) {
             this.ticket = ticket;
+            startingQueries.addQuery(ticket.submission.user());
         }
 
         /** Returns the {@link Submission#user}. */
@@ -60,6 +62,8 @@ public final class AdmissionController implements AutoCloseable {
 
         /** Accounts for {@code query} until it stops. */
         public void trackQuery(QueryHandle query) {
+            startingQueries.removeQuery(getUser());
+            startingQueries.recordAcceptance(Duration.ofNanos(machine.time().getNanos() - admittedAtNanos));
             runningQueries.put(ticket, query);
             query.getStopFuture().thenRun(() -> {
                 runningQueries.remove(ticket);
@@ -70,6 +74,7 @@ public final class AdmissionController implements AutoCloseable {
 
         /** Returns the permit of a query that did not start. */
         public void releaseUnused() {
+            startingQueries.removeQuery(getUser());
             policy.releaseTicket(ticket, true);
         }
     }
@@ -81,6 +86,7 @@ public final class AdmissionController implements AutoCloseable {
     }
 
     private final AdmissionPolicy policy;
+    private final StartingQueries startingQueries;
     private final QueueMonitor queues;
     private final Machine machine;
     private final WorkThrottle throttle;
@@ -103,6 +109,7 @@ public final class AdmissionController implements AutoCloseable {
         sampler = machine.sampler();
         lastSampleNanos = machine.time().getNanos();
         policy = new AdmissionPolicy(machine.coreCount(), sources.queryLoops().size(), maxUtilization);
+        startingQueries = new StartingQueries(machine.coreCount());
         queues = new QueueMonitor(sources, machine.time()::getNanos);
         throttle = new WorkThrottle(policy.getSpareRate(), machine.time().getNanos());
 
@@ -157,6 +164,10 @@ public final class AdmissionController implements AutoCloseable {
                     policy.isAwaitingEstimate(submission) ? Refusal.NO_SPARE_CAPACITY : policy.findRefusal(submission);
             if (refusal != null) {
                 throw refuseQuery(refusal);
+            }
+            // The policy does not know this limit, since it would forward the query, which costs a cold node more.
+            if (!startingQueries.hasRoom(submission.user())) {
+                throw refuseQuery(Refusal.COLD_START);
             }
             return new Permit(policy.admitQuery(submission));
         }

@@ -1,5 +1,6 @@
 package io.ltq.server.idempotency;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.ltq.api.ErrorCode;
@@ -86,7 +87,10 @@ public final class KeyRegistry implements AutoCloseable {
                 new BindingStore(directory, MAX_BINDING_COUNT, storedQueries, time),
                 retention,
                 membership,
-                member -> new RemoteRegistrar(forwarder, member),
+                Caffeine.newBuilder()
+                        .expireAfterAccess(MAX_PROPOSAL_AGE)
+                        .executor(Runnable::run)
+                        .<Member, RegistrarCalls>build(member -> new RemoteRegistrar(forwarder, member))::get,
                 time);
     }
 
