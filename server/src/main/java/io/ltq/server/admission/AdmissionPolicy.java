@@ -5,8 +5,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.server.admission.LoadReport.Load;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -362,9 +364,27 @@ final class AdmissionPolicy {
                     || (ticket.template.isComputationAssumed(ticket.submission.user())
                             && countActiveQueries(ticket.template) >= MAX_COMPUTING_QUERIES_PER_LOOP * queryLoopCount);
         }
+        if (computation.isContended(MAX_COMPUTING_QUERIES_PER_LOOP) && hasComputingInstances(ticket)) {
+            return true;
+        }
         return ticket.isBackground
                 && ticket.template.isNew()
                 && computation.isContended(MAX_COMPUTING_QUERIES_PER_LOOP_FOR_NEW_TEMPLATE);
+    }
+
+    /**
+     * Returns whether running queries of the template contradict its estimate, which changes only when they end. They
+     * must be of the same user or of several, so that one user cannot have the others refused.
+     */
+    private boolean hasComputingInstances(Ticket ticket) {
+        Set<String> users = inFlight.getTickets().stream()
+                .filter(other -> other.template.equals(ticket.template)
+                        && other.usage.computationSeconds() > 0
+                        && !other.isAwaitingPod())
+                .map(other -> other.submission.user())
+                .collect(Collectors.toSet());
+        return users.contains(ticket.submission.user())
+                || users.size() >= MAX_COMPUTING_QUERIES_PER_LOOP * queryLoopCount;
     }
 
     private int countActiveQueries(QueryTemplate template) {

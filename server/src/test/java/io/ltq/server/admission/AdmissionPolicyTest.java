@@ -195,6 +195,19 @@ class AdmissionPolicyTest {
         assertThat(hasRoom(createSubmission("later"))).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"bob,carol,COMPUTATION", "alice,alice,COMPUTATION", "alice,carol,"})
+    void refusesCheapTemplateWhileItsQueriesCompute(String secondUser, String laterUser, Refusal expectedRefusal) {
+        runQuery("first", new QueryUsage(1, 0, 0, 0));
+        for (String user : List.of("alice", secondUser)) {
+            policy.recordUsage(tryAdmitQuery(user), new QueryUsage(1, 0, 0, 0.04));
+        }
+
+        recordSample(0.5, 0, 0);
+
+        assertThat(policy.findRefusal(createSubmission(laterUser))).isEqualTo(expectedRefusal);
+    }
+
     @Test
     void limitsABurstOfANewTemplateWhoseFirstQueryStillComputes() {
         Ticket ticket = policy.admitQuery(createSubmission("first"));
