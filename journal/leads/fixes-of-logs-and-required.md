@@ -26,8 +26,8 @@ An independent test, run by a model, on real processes on a loaded machine.
 
 ## Leads
 
-- **Wildcard patterns still compile in quadratic time.** A policy with 10,000 named and 10,000 wildcard hosts is within the size limit. Its `PUT` took 6.9 s, and the next queries 9.4 s instead of 5 s (one run).
-- **A policy in the start options has no size check.** Only `updatePolicy` calls `validatePolicySize` (read only).
+- **Wildcard patterns still compile in quadratic time.** A policy with 10,000 named and 10,000 wildcard hosts is within the size limit. Its `PUT` took 6.9 s, and the next queries 9.4 s instead of 5 s (one run). [Fixed](../bugs/large-policies.md).
+- **A policy in the start options has no size check.** Only `updatePolicy` calls `validatePolicySize` (read only). [Fixed](../bugs/large-policies.md).
 - **An account switch between two `client_credentials` is not refused.** `haveDifferentUsers` compares only JWTs, and the README names only tokens that are no JWT (read only). [Fixed](../bugs/java-account-switch.md).
 - **`hasHadIssuer` starts from the options,** although the constructor has read the policy. A node whose join ends before its listener is added depends on a later view or request (read only; one attempt did not show it). Shown by a unit test, and [fixed](../bugs/last-issuer-turns-sign-in-off.md).
 - **A redirect target of `required` may get no role** if it is added later, by `lowerDepth`. `isTolerated` treats a null role as a profile (read only). No bug, but its test found [another](../bugs/required-redirect-depth.md).

@@ -45,7 +45,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     private volatile VersionedPolicy policy;
     private volatile boolean allPeersResponding;
 
-    /** {@code startupPolicy} comes from this node's options; docs/operations/pods.md says when the cluster adopts it. */
+    /**
+     * {@code startupPolicy} comes from this node's options; docs/operations/pods.md says when the cluster adopts it.
+     *
+     * @throws IllegalArgumentException if {@code startupPolicy} is too large
+     */
     public ZooKeeperMembership(
             Member self,
             FetchPolicy startupPolicy,
@@ -68,6 +72,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
             TimeSource time,
             ScheduledExecutorService thread,
             Function<ZooKeeperMembership, ClusterStore> storeFactory) {
+        ZnodeCodec.validatePolicySize(settings.startupPolicy());
         this.settings = settings;
         this.time = time;
         this.thread = thread;

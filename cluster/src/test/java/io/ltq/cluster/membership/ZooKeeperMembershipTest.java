@@ -38,6 +38,21 @@ class ZooKeeperMembershipTest {
     }
 
     @Test
+    void refusesOversizedStartupPolicy() {
+        FetchPolicy oversized = new FetchPolicy(List.of(), createRandomOrigins(40_000), List.of(), List.of(), true);
+        Member self = new Member("a", 1, "127.0.0.1", 1, 2, "http://127.0.0.1:3");
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> nodes.add(new ZooKeeperMembership(
+                        self,
+                        oversized,
+                        MembershipConfig.DEFAULT,
+                        new CoordinatorClients("127.0.0.1:1", null),
+                        TimeSource.SYSTEM)))
+                .withMessageContaining("at most 262144");
+    }
+
+    @Test
     void nodesJoinChangePolicyLeaveAndCrash() throws Exception {
         try (Coordinator coordinator = Coordinator.start(CoordinatorConfig.createStandalone(directory, 0))) {
             startNodes(new CoordinatorClients(coordinator.getConnectString(), null));

@@ -10,30 +10,28 @@ import org.jspecify.annotations.Nullable;
 public final class OriginSet {
     private final List<String> origins;
     private final Set<String> exactOrigins = new HashSet<>();
-    private final List<UrlPattern> wildcardOrigins = new ArrayList<>();
+    private final WildcardIndex wildcardOrigins;
 
     public OriginSet(List<String> origins, String optionName) {
         this.origins = List.copyOf(origins);
+        List<UrlPattern> wildcardPatterns = new ArrayList<>();
         for (String text : origins) {
             UrlPattern pattern = UrlPattern.parse(text, optionName);
             if (!pattern.getPath().isEmpty()) {
                 throw UrlPattern.createError(text, optionName, "an origin has no path; use " + pattern.getOrigin());
             }
             if (pattern.hasHostWildcard()) {
-                wildcardOrigins.add(pattern);
+                wildcardPatterns.add(pattern);
             } else {
                 exactOrigins.add(pattern.getOrigin());
             }
         }
+        wildcardOrigins = new WildcardIndex(wildcardPatterns);
     }
 
     public boolean contains(String origin) {
-        for (UrlPattern pattern : wildcardOrigins) {
-            if (pattern.matchesOrigin(origin)) {
-                return true;
-            }
-        }
-        return exactOrigins.contains(origin);
+        return exactOrigins.contains(origin)
+                || !wildcardOrigins.findMatches(origin).isEmpty();
     }
 
     @Override

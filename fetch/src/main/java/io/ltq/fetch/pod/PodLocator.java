@@ -35,7 +35,7 @@ public final class PodLocator {
     /** The key is an origin or any URL of it. */
     private final Map<String, NamedOrigin> namedOrigins = new Object2ObjectOpenCustomHashMap<>(new OriginEquivalence());
 
-    private final List<UrlPattern> wildcardHostPatterns;
+    private final WildcardIndex wildcardHostPatterns;
     private final int maxPatternDepth;
 
     private PodLocator(FetchPolicy policy) {
@@ -49,8 +49,8 @@ public final class PodLocator {
                 .sorted(DEEPEST_FIRST)
                 .toList();
         maxPatternDepth = patterns.isEmpty() ? 0 : patterns.get(0).getDepth();
-        wildcardHostPatterns =
-                patterns.stream().filter(UrlPattern::hasHostWildcard).toList();
+        wildcardHostPatterns = new WildcardIndex(
+                patterns.stream().filter(UrlPattern::hasHostWildcard).toList());
         // Only the paths of a named origin's patterns are matched. Sharing equal ones saves cache misses.
         Map<List<String>, List<UrlPattern>> patternsByPaths = new HashMap<>();
         Map<String, List<UrlPattern>> patternsByOrigin =
@@ -60,7 +60,7 @@ public final class PodLocator {
             if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(origin)) {
                 List<UrlPattern> applicable = Stream.concat(
                                 requireNonNull(patternsByOrigin.get(origin)).stream(),
-                                wildcardHostPatterns.stream().filter(other -> other.matchesOrigin(origin)))
+                                wildcardHostPatterns.findMatches(origin).stream())
                         .sorted(DEEPEST_FIRST)
                         .toList();
                 List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
@@ -130,14 +130,20 @@ public final class PodLocator {
 
     /** Returns the end index in {@code text} of the first pattern that matches, or -1. */
     private int findKeyEnd(String text, int pathStart, String origin, @Nullable NamedOrigin named) {
-        List<UrlPattern> patterns = named == null ? wildcardHostPatterns : named.patterns();
+        List<UrlPattern> patterns = named == null ? findWildcardPatterns(origin) : named.patterns();
         for (int index = 0; index < patterns.size(); index++) {
             int end = patterns.get(index).matchPath(text, pathStart);
-            if (end >= 0 && (named != null || patterns.get(index).matchesOrigin(origin))) {
+            if (end >= 0) {
                 return end;
             }
         }
         return -1;
+    }
+
+    private List<UrlPattern> findWildcardPatterns(String origin) {
+        List<UrlPattern> patterns = wildcardHostPatterns.findMatches(origin);
+        patterns.sort(DEEPEST_FIRST);
+        return patterns;
     }
 
     /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */

@@ -111,6 +111,10 @@ final class UrlPattern {
     }
 
     private boolean isWildcardCharacter(char character) {
-        return ipv4 ? character >= '0' && character <= '9' : character != '.' && character != ':';
+        return ipv4 ? character >= '0' && character <= '9' : isLabelCharacter(character);
+    }
+
+    static boolean isLabelCharacter(char character) {
+        return character != '.' && character != ':';
     }
 }

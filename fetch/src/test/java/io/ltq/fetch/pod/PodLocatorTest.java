@@ -3,6 +3,7 @@ package io.ltq.fetch.pod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.fetch.FetchPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,24 @@ class PodLocatorTest {
         PodLocator large = PodLocator.of(new FetchPolicy(patterns, List.of(), List.of(), List.of(), false));
 
         assertThat(large.getNamedOriginCount()).isEqualTo(100_000);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void compilesOneHundredThousandNamedAndWildcardOrigins() {
+        List<String> wildcards = IntStream.range(0, 100_000)
+                .mapToObj(index -> "https://*.provider-" + index + ".test")
+                .toList();
+        List<String> patterns = new ArrayList<>(wildcards);
+        IntStream.range(0, 100_000).forEach(index -> patterns.add("https://pods.provider-" + index + ".test/users/*/"));
+
+        PodLocator large = PodLocator.of(new FetchPolicy(patterns, wildcards, List.of(), List.of(), true));
+
+        assertThat(large.locatePod(DocumentUrl.parse("https://pods.provider-7.test/users/a/b"))
+                        .podKey())
+                .isEqualTo("https://pods.provider-7.test/users/a");
+        assertThat(large.getRules("https://a.provider-99999.test").blocked()).isFalse();
+        assertThat(large.getRules("https://a.provider-100000.test").blocked()).isTrue();
     }
 
     @ParameterizedTest
