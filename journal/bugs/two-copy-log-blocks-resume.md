@@ -13,6 +13,12 @@
 | A shorter timeout in recoveries | BookKeeper has one per client. A second client has cold connections when it is needed, and appends would still wait |
 | Fail the requests to a removed node | Without a spare bookie that fails the ledger, which now outlasts a stall of two nodes |
 
-**Cost.** When a node returns, the logs of queries that run for more than 2 s are written again, one at a time. A hang before a log has moved, which takes up to 3 s plus the earlier moves, still costs 10 s.
+**Cost.** When a node returns, the logs of queries that run for more than 2 s are written again, one at a time.
 
-**Test.** `LogMoveTest.addsThirdCopySoonAfterItsNodeHasReturned`.
+**A hang before the move** still cost 10 s: `faults-two-copy-log-hang-before-move`. A recovery now fails its adds to a bookie that is no healthy member at once,
+so BookKeeper replaces that bookie. Unlike the second option above, this leaves a writer's appends alone, and a recovery that finds no spare is just repeated.
+`LedgerRecovery` needs classes that BookKeeper does not export, so an upgrade of that library must check it.
+
+**What remains** (by reading). Before the move, a running query's appends wait 10 s if the other holder hangs.
+
+**Tests.** `LogMoveTest.addsThirdCopySoonAfterItsNodeHasReturned`, `TakeoverTest.recoversTwoCopyLedgerWithoutWritingToRemovedNode`.

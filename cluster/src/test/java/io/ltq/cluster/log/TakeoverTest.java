@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
+import io.ltq.cluster.log.ledger.RawLedger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest extends LogClusterTestBase {
@@ -29,6 +31,26 @@ class TakeoverTest extends LogClusterTestBase {
         assertFailure(other.log().appendRecord(new byte[1]), ErrorCode.UNAVAILABLE);
         assertThat(cluster.claimLog("a", other.queryId()).earlierRecords()).containsExactlyElementsOf(createRecords(7));
         cluster.assertReadable("c", cluster.writeLog("a", RECORDS).queryId(), RECORDS);
+    }
+
+    @Test
+    void recoversTwoCopyLedgerWithoutWritingToRemovedNode() throws IOException {
+        cluster.setCopyCount(2);
+        cluster.startNodes("a", "b");
+        try (RawLedger ledger = new RawLedger(cluster.getMetadata(), 2, cluster.getMembers())) {
+            ledger.writeEntry(0).join();
+            ledger.writeEntry(1).join();
+            cluster.startNodes("c");
+            cluster.getMembers().removeNodes("b");
+
+            // A recovery fails until its client has seen the registration of c.
+            LogCluster.waitUntil(() -> ledger.recoverLedger().join() != null);
+
+            LedgerMetadata closed = ledger.recoverLedger().join().getLedgerMetadata();
+            assertThat(closed.getLastEntryId()).isEqualTo(1);
+            assertThat(closed.getEnsembleAt(1))
+                    .containsExactlyInAnyOrder(cluster.getBookie("a"), cluster.getBookie("c"));
+        }
     }
 
     @Test

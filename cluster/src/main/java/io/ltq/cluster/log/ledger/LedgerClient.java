@@ -17,9 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
+import org.apache.bookkeeper.client.LedgerRecovery;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.client.api.OpenBuilder;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -37,6 +37,7 @@ public final class LedgerClient implements Closeable {
     private static final int MAX_UNSENT_BYTES = 4 * LedgerWriter.MAX_IN_FLIGHT_BYTES;
 
     private final BookKeeper bookKeeper;
+    private final LedgerRecovery ledgerRecovery;
     private final BookieRegistry registry;
     private final RegistryClient registryClient;
     private final int copyCount;
@@ -59,6 +60,9 @@ public final class LedgerClient implements Closeable {
         } catch (BKException | InterruptedException e) {
             throw LogFailures.createUnavailable("start its client", e);
         }
+        ledgerRecovery = new LedgerRecovery(
+                bookKeeper,
+                bookie -> registry.selectBookies(Registration::isHealthy).contains(bookie));
     }
 
     private static ClientConfiguration createConfiguration() {
@@ -133,22 +137,19 @@ public final class LedgerClient implements Closeable {
 
     /** Opens a ledger up to its last confirmed entry. The handle holds no resources and need not be closed. */
     CompletableFuture<ReadHandle> openLedger(long ledgerId) {
-        return prepareOpen(ledgerId).withRecovery(false).execute();
-    }
-
-    /** Fences and closes a ledger unless it is closed, and opens it. */
-    public CompletableFuture<ReadHandle> recoverLedger(long ledgerId) {
-        CompletableFuture<ReadHandle> recovery = recoveries.computeIfAbsent(
-                ledgerId, id -> prepareOpen(id).withRecovery(true).execute());
-        return recovery.whenComplete((handle, cause) -> recoveries.remove(ledgerId, recovery));
-    }
-
-    private OpenBuilder prepareOpen(long ledgerId) {
         return bookKeeper
                 .newOpenLedgerOp()
                 .withLedgerId(ledgerId)
                 .withDigestType(DigestType.CRC32C)
-                .withPassword(PASSWORD);
+                .withPassword(PASSWORD)
+                .withRecovery(false)
+                .execute();
+    }
+
+    /** Fences and closes a ledger unless it is closed, and opens it. */
+    public CompletableFuture<ReadHandle> recoverLedger(long ledgerId) {
+        CompletableFuture<ReadHandle> recovery = recoveries.computeIfAbsent(ledgerId, ledgerRecovery::recoverLedger);
+        return recovery.whenComplete((handle, cause) -> recoveries.remove(ledgerId, recovery));
     }
 
     CompletableFuture<AvailabilityOfEntriesOfLedger> listEntries(long ledgerId, BookieId bookie) {

@@ -22,7 +22,11 @@ public final class RawLedger implements AutoCloseable {
     private final WriteAdvHandle handle;
 
     public RawLedger(MetadataStore store, int copyCount) throws IOException {
-        registry = new BookieRegistry(store, new TestMembers());
+        this(store, copyCount, new TestMembers());
+    }
+
+    public RawLedger(MetadataStore store, int copyCount, TestMembers members) throws IOException {
+        registry = new BookieRegistry(store, members);
         Awaitility.await()
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> registry.getRegistrations().size() == copyCount);
