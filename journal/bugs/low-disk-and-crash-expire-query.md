@@ -11,6 +11,6 @@ Counting every missing node was rejected: one that was removed long ago would ke
 
 **Cost.** If logs have filled a disk and another node crashes, the earlier ledgers stay until a second node is writable.
 
-**What remains.** Two full disks without a missing node count toward the retention: `operator-two-full-disks-expire-query`.
+Two full disks without a missing node have [a fix of their own](full-disks-expire-query.md).
 
 **Test.** `OutageDetectorTest.awaitsMissingNodeThatWouldCompleteAWriteQuorum`.

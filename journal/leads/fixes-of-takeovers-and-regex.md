@@ -20,7 +20,7 @@ The Java client, the console, the operator token and the changes for slow reader
 - `QueryCalls.selectSubmissionCredential` repeats the first bearer token even after `busy`, when no query can have started, and where a sign-in owns
   the idempotency key. If the renewal has revoked that token, or the client's clock is behind, the seed can be `credential_rejected`. 6a36ad67 also kept the token. [Fixed](../bugs/repeated-submission-expired-token.md).
 - `QueryDirectory.readLog` renews a ledger when the read itself is refused, which precedes the check of the owner and of the query's state. So calls by
-  another user, or for an expired result, can keep a shared ledger on the disks while the node lacks memory.
+  another user, or for an expired result, can keep a shared ledger on the disks while the node lacks memory. Shown by a test, and [fixed](../bugs/full-disks-expire-query.md).
 - `FairQueue.listRequests` now sorts all requests twice on the pod's event loop. Its cost with tens of thousands of queued requests was not measured.
 - In the console, Run after a reload and before the token is pasted stores the user's draft in the history of visitors without a token. Shown, and [fixed](../bugs/console-reload-shares-history.md).
 

@@ -27,7 +27,7 @@ Not run: full disks, old coordinator directories, ensembles of coordinators, ref
 | Lead | Outcome |
 | --- | --- |
 | 1, 2 | Consistent with [the wait on two copies](../bugs/two-copy-log-blocks-resume.md), which is fixed. That run was not repeated |
-| 3 | [Fixed](../bugs/open-ledger-outage-counts.md) for the import of keys, and [for a full disk beside a missing node](../bugs/low-disk-and-crash-expire-query.md). Two full disks alone still count, since expiry may be what frees them |
+| 3 | [Fixed](../bugs/open-ledger-outage-counts.md) for the import of keys, and [for a full disk beside a missing node](../bugs/low-disk-and-crash-expire-query.md). Also [for two full disks](../bugs/full-disks-expire-query.md) |
 | 4 | Not shown in 4 runs with three nodes and a client that resumed continuously: it got 503 and then 404. In the run whose log was read, the node deleted the ledgers 0.8 s after it had reconnected. Nothing rules out a read in that time |
 | 5 | Shown and [fixed](../bugs/options-of-other-nodes.md) |
 | 6 | True by reading, and no loss: a copy leaves the metadata only after its replacement is complete. It costs at most 8 MiB/s per node |

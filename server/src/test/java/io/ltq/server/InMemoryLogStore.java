@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -34,6 +35,10 @@ public class InMemoryLogStore implements QueryLogStore {
         /** Lowers the reported age, as the cluster clock may. */
         synchronized void underestimateAge(Duration error) {
             appendedAtNanos += error.toNanos();
+        }
+
+        synchronized boolean testBoundaryRecords(BiPredicate<byte[], byte[]> predicate) {
+            return !records.isEmpty() && predicate.test(records.get(0), records.get(records.size() - 1));
         }
 
         public synchronized LogWriter getWriter() {

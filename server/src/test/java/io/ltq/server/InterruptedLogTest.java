@@ -74,21 +74,72 @@ class InterruptedLogTest {
 
         assertThat(getState(peer)).isEqualTo("interrupted");
         assertThat(recoveryCount).hasValue(2);
-        assertThat(cluster.renewedQueryIds).as("an unreadable log must expire").isEmpty();
     }
 
     @Test
     void renewsRetentionWhileOtherQueriesLeaveNoRoom() {
+        exhaustLogMemory();
+
+        peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.UNAVAILABLE, "retry on any node");
+
+        assertThat(cluster.renewedQueryIds).containsExactly(stream.getQueryId());
+    }
+
+    @Test
+    void renewsRetentionWhileNoLogCanBeWritten() {
+        cluster.isLogWritable = false;
+
+        peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.UNAVAILABLE, "to replicate");
+
+        assertThat(cluster.renewedQueryIds).containsExactly(stream.getQueryId());
+    }
+
+    @Test
+    void servesEndedQueryWhileNoLogCanBeWritten() {
+        endQueryOnRemovedNode();
+        cluster.isLogWritable = false;
+
+        assertThat(getState(peer)).isEqualTo("ended");
+    }
+
+    @Test
+    void doesNotRenewRetentionForAnotherUser() {
+        exhaustLogMemory();
+
+        peer.client()
+                .withToken(cluster.issuer.mintToken("bob"))
+                .get(stream.path() + "/results")
+                .assertProblem(ErrorCode.UNAVAILABLE, "needs memory");
+
+        assertThat(cluster.renewedQueryIds).isEmpty();
+    }
+
+    @Test
+    void doesNotRenewRetentionForEndedQuery() {
+        endQueryOnRemovedNode();
+        exhaustLogMemory();
+
+        peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.UNAVAILABLE, "needs memory");
+
+        assertThat(cluster.renewedQueryIds).isEmpty();
+    }
+
+    private void endQueryOnRemovedNode() {
+        TestNode successor = cluster.startNode();
+        OpenStream resumed = successor.client().resumeQuery(stream.path());
+        cluster.pods.releaseHeldDocument();
+        resumed.awaitEvent("end");
+        cluster.members.remove(successor.member());
+        cluster.renewedQueryIds.clear();
+    }
+
+    private void exhaustLogMemory() {
         assertThatThrownBy(() -> {
                     while (true) {
                         peer.engine().openLogReservation().addRecordBytes(1);
                     }
                 })
                 .isInstanceOf(LtqException.class);
-
-        peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.UNAVAILABLE, "retry on any node");
-
-        assertThat(cluster.renewedQueryIds).containsExactly(stream.getQueryId());
     }
 
     private String getState(TestNode node) {

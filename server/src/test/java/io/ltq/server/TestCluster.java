@@ -39,6 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,7 @@ final class TestCluster implements AutoCloseable {
     final Set<Member> membersWithoutMemory = ConcurrentHashMap.newKeySet();
     ConnectionLimiter.Limits connectionLimits = ConnectionLimiter.Limits.ofProcess();
     long maxEndedBytes;
+    volatile boolean isLogWritable = true;
     /** Each recovery of a log first awaits a future of this supplier. */
     volatile Supplier<CompletableFuture<Void>> recoveryDelay = () -> CompletableFuture.completedFuture(null);
 
@@ -95,7 +97,7 @@ final class TestCluster implements AutoCloseable {
         int port = TestPorts.reserveRange();
         Member self = new Member("node-" + port, 1, "127.0.0.1", 0, port + 2, "http://127.0.0.1:" + port);
         Membership membership = new FakeMembership(self, nodeMembers);
-        Readiness readiness = new Readiness(membership, () -> true, () -> true);
+        Readiness readiness = new Readiness(membership, () -> isLogWritable, () -> true);
         ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
         resources.<AutoCloseable>addResource(loop::shutdownNow);
         QueryEngine engine = new QueryEngine(EngineConfig.DEFAULT, pods, TimeSource.SYSTEM, () -> loop, loop);
@@ -168,8 +170,10 @@ final class TestCluster implements AutoCloseable {
             }
 
             @Override
-            public CompletableFuture<Void> renewRetention(String queryId) {
-                renewedQueryIds.add(queryId);
+            public CompletableFuture<Void> renewRetention(String queryId, BiPredicate<byte[], byte[]> isNeeded) {
+                if (logs.containsKey(queryId) && logs.get(queryId).testBoundaryRecords(isNeeded)) {
+                    renewedQueryIds.add(queryId);
+                }
                 return CompletableFuture.completedFuture(null);
             }
         };

@@ -17,6 +17,7 @@ import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.ledger.LedgerRotation;
 import io.ltq.cluster.log.ledger.LogContent;
+import io.ltq.cluster.log.ledger.LogLocation;
 import io.ltq.cluster.log.ledger.LogReader;
 import io.ltq.cluster.log.ledger.SlotLog;
 import io.ltq.cluster.log.ledger.WriteCounters;
@@ -45,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -250,10 +252,13 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> renewRetention(String queryId) {
-        return executors.submitLookup(() -> {
-            retention.renewLedger(
-                    claims.findClaim(QueryId.parseId(queryId)).location().ledgerId());
+    public CompletableFuture<Void> renewRetention(String queryId, BiPredicate<byte[], byte[]> isNeeded) {
+        return executors.submitRenewal(() -> {
+            if (isMember()) {
+                LogLocation location =
+                        claims.findClaim(QueryId.parseId(queryId)).location();
+                retention.renewLedger(location.ledgerId(), () -> reader.testBoundaryRecords(location, isNeeded));
+            }
             return null;
         });
     }

@@ -30,8 +30,9 @@ final class LogExecutors implements Closeable {
     private static final int MAX_QUEUED_READS = 4096;
 
     private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
-    private final Executor readPool = createBoundedPool("read");
-    private final Executor lookupPool = createBoundedPool("lookup");
+    private final Executor readPool = createBoundedPool("read", MAX_READ_THREADS);
+    private final Executor lookupPool = createBoundedPool("lookup", MAX_READ_THREADS);
+    private final Executor renewalThread = createBoundedPool("renewal", 1);
 
     /** Runs a blocking read or takeover; the future fails with {@code unavailable} if the queue is full. */
     <T> CompletableFuture<T> submitRead(Supplier<T> read) {
@@ -43,6 +44,11 @@ final class LogExecutors implements Closeable {
         return submitTask(lookup, lookupPool);
     }
 
+    /** As {@link #submitRead}, but one at a time, because no memory is reserved for the record that a renewal holds. */
+    <T> CompletableFuture<T> submitRenewal(Supplier<T> renewal) {
+        return submitTask(renewal, renewalThread);
+    }
+
     private static <T> CompletableFuture<T> submitTask(Supplier<T> task, Executor pool) {
         try {
             return CompletableFuture.supplyAsync(task, pool);
@@ -51,10 +57,10 @@ final class LogExecutors implements Closeable {
         }
     }
 
-    private Executor createBoundedPool(String name) {
+    private Executor createBoundedPool(String name, int threadCount) {
         ExecutorService pool = new ThreadPoolExecutor(
-                MAX_READ_THREADS,
-                MAX_READ_THREADS,
+                threadCount,
+                threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(MAX_QUEUED_READS),

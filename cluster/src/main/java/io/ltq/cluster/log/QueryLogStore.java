@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -62,8 +63,12 @@ public interface QueryLogStore {
         });
     }
 
-    /** Restarts the period for which an interrupted query's log is kept. It does not change {@link RecoveredLog#age}. */
-    default CompletableFuture<Void> renewRetention(String queryId) {
+    /**
+     * Restarts the period for which a log is kept, if {@code isNeeded} accepts its first and last record. That neither
+     * stops the writer nor changes {@link RecoveredLog#age}. A log that is unreadable until a full or failed disk works
+     * again is kept without the test, and does not age while the calls continue.
+     */
+    default CompletableFuture<Void> renewRetention(String queryId, BiPredicate<byte[], byte[]> isNeeded) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -3,13 +3,19 @@ package io.ltq.cluster.log;
 import static io.ltq.cluster.log.LogCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.cluster.log.bookie.DiskSpace;
 import io.ltq.cluster.log.metadata.ClusterClock;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Time in which a query cannot be resumed does not count toward its retention. */
@@ -88,7 +94,7 @@ class OutageTest extends LogClusterTestBase {
             cluster.advanceClusterClock(LogCluster.RETENTION.multipliedBy(2).dividedBy(5));
             cluster.awaitMaintenance();
             waitUntil(() -> {
-                store.renewRetention(queryId).join();
+                store.renewRetention(queryId, (first, last) -> true).join();
                 return LedgerAttributes.findStateTimestamp(cluster.getCurrentLedger(queryId))
                                 .orElseThrow()
                         > cluster.readClusterMillis() - LogCluster.RETENTION.toMillis() / 5;
@@ -101,6 +107,64 @@ class OutageTest extends LogClusterTestBase {
         assertThat(log.age()).isGreaterThan(LogCluster.RETENTION);
         cluster.advanceClockUntil(
                 Duration.ofSeconds(10), () -> cluster.findFirstLedger(queryId).isEmpty());
+    }
+
+    @Test
+    void expiresLedgerWhoseRecordsDoNotJustifyARenewal() throws IOException {
+        String queryId = writeClosedLedger();
+        List<byte[]> testedRecords = new CopyOnWriteArrayList<>();
+
+        cluster.advanceClusterClock(LogCluster.RETENTION.dividedBy(2));
+        long timestamp = readStateTimestamp(queryId);
+        waitUntil(() -> {
+            cluster.getNode("a")
+                    .renewRetention(queryId, (first, last) -> !testedRecords.addAll(List.of(first, last)))
+                    .join();
+            return !testedRecords.isEmpty();
+        });
+
+        assertThat(testedRecords).containsExactly(RECORDS.get(0), Iterables.getLast(RECORDS));
+        assertThat(readStateTimestamp(queryId)).isEqualTo(timestamp);
+    }
+
+    @Test
+    @Tag("slow")
+    void keepsRenewedLogFromAgingWhileItsBookieIsStopped() throws IOException {
+        String queryId = writeClosedLedger();
+        cluster.stopNodes("a");
+        cluster.setDiskSpace("a", DiskSpace.EXHAUSTED);
+        BookKeeperLogStore store = cluster.startNode("a");
+
+        for (int step = 0; step < 12; step++) {
+            cluster.advanceClusterClock(LogCluster.RETENTION.dividedBy(9));
+            waitUntil(() -> {
+                store.renewRetention(queryId, (first, last) -> false).join();
+                return readStateTimestamp(queryId) > cluster.readClusterMillis() - LogCluster.RETENTION.toMillis() / 10;
+            });
+            waitUntil(() -> LedgerAttributes.findOutageStart(cluster.getCurrentLedger(queryId))
+                    .isEmpty());
+        }
+        cluster.setDiskSpace("a", DiskSpace.SUFFICIENT);
+
+        QueryLogStore.RecoveredLog log = cluster.recoverLog("a", queryId);
+        assertThat(log.records()).containsExactlyElementsOf(RECORDS);
+        assertThat(log.age()).isLessThan(LogCluster.RETENTION);
+    }
+
+    @Test
+    void expiresLostLogDespiteRenewals() throws IOException {
+        String queryId = writeClosedLedger();
+        cluster.stopNodes("a");
+        FileUtils.deleteDirectory(cluster.getDirectory("a").toFile());
+        cluster.startNodes("a");
+
+        cluster.advanceClockUntil(LogCluster.RETENTION.dividedBy(20), () -> {
+            cluster.getNode("a")
+                    .renewRetention(queryId, (first, last) -> true)
+                    .exceptionally(failure -> null)
+                    .join();
+            return cluster.findFirstLedger(queryId).isEmpty();
+        });
     }
 
     @Test
@@ -130,6 +194,23 @@ class OutageTest extends LogClusterTestBase {
         suspended.synchronizeClock();
 
         assertThat(running.measureAge(suspended.createTimestamp())).isZero();
+    }
+
+    /** Returns the id of a query whose only copy is on node a, which has not read it yet. */
+    private String writeClosedLedger() throws IOException {
+        cluster.setCopyCount(1);
+        cluster.startNodes("a");
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.stopNodes("a");
+        cluster.startNodes("a");
+        waitUntil(() -> LedgerAttributes.findStateTimestamp(cluster.getCurrentLedger(queryId))
+                .isPresent());
+        return queryId;
+    }
+
+    private long readStateTimestamp(String queryId) {
+        return LedgerAttributes.findStateTimestamp(cluster.getCurrentLedger(queryId))
+                .orElseThrow();
     }
 
     private ClusterClock createClock(AtomicLong nowNanos) {

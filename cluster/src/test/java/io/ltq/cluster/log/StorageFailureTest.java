@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.bookie.DiskSpace;
+import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import java.io.File;
 import java.io.IOException;
@@ -57,6 +58,30 @@ class StorageFailureTest extends LogClusterTestBase {
         cluster.advanceClockUntil(Duration.ofMinutes(1), () -> Files.notExists(storage));
 
         assertThat(cluster.findFirstLedger(queryId)).isEmpty();
+    }
+
+    @Test
+    void freesEntryLogsOfExpiredLedgersWhileAnotherLedgerRemains() throws IOException {
+        startSingleNode();
+        String expiredId = cluster.writeLog("a", List.of("expired row".getBytes(StandardCharsets.UTF_8)))
+                .queryId();
+        cluster.stopNodes("a");
+        cluster.startNodes("a");
+        String keptId = cluster.writeLog("a", RECORDS).queryId();
+        cluster.stopNodes("a");
+        // Moves the records from the journal to an entry log.
+        cluster.startNodes("a");
+        cluster.stopNodes("a");
+        assertThat(cluster.containsText("a", LEDGER_DIRECTORY, "expired row")).isTrue();
+
+        new LedgerCatalog(cluster.getMetadata())
+                .deleteLedger(QueryId.parseId(expiredId).location().ledgerId());
+        cluster.setDiskSpace("a", DiskSpace.EXHAUSTED);
+        cluster.startNode("a");
+
+        waitUntil(() -> !cluster.containsText("a", LEDGER_DIRECTORY, "expired row"));
+        cluster.setDiskSpace("a", DiskSpace.SUFFICIENT);
+        cluster.assertReadable("a", keptId, RECORDS);
     }
 
     @Test

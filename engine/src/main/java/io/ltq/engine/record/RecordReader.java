@@ -27,6 +27,7 @@ public final class RecordReader {
     private @Nullable QueryHeader header;
     private @Nullable QueryEnding ending;
     private boolean isOutdated;
+    private boolean skipsTerms;
 
     private RecordReader(TermDictionary dictionary, Consumer<LoggedQuery.Row> rowConsumer, LongConsumer sizeListener) {
         this.sizeListener = sizeListener;
@@ -50,6 +51,16 @@ public final class RecordReader {
         records.forEach(reader::readRecord);
         return reader.buildQuery(consumer ->
                 records.forEach(new RecordReader(reader.dictionary, consumer, byteCount -> {})::readRecord));
+    }
+
+    /** Returns whether the log with these records has no ending and belongs to {@code owner}. */
+    public static boolean isInterruptedQueryOf(@Nullable String owner, byte[] firstRecord, byte[] lastRecord) {
+        RecordReader reader = new RecordReader(new TermDictionary(), row -> {}, byteCount -> {});
+        // The records in between define terms to which the last one refers.
+        reader.skipsTerms = true;
+        reader.readRecord(firstRecord);
+        reader.readRecord(lastRecord);
+        return reader.ending == null && reader.header != null && reader.header.isOwnedBy(owner);
     }
 
     private LoggedQuery buildQuery(LoggedQuery.RowSource rows) {
@@ -114,8 +125,14 @@ public final class RecordReader {
     private int readTerm(ByteReader input) {
         long reference = input.readUnsigned();
         int loggedId = (int) (reference >>> 1);
-        if ((reference & 1) != 0) {
+        boolean isDefinition = (reference & 1) != 0;
+        if (isDefinition) {
             lastDefinedTerm = input.readFrontCoded(lastDefinedTerm);
+        }
+        if (skipsTerms) {
+            return NONE;
+        }
+        if (isDefinition) {
             termsByLoggedId.put(loggedId, dictionary.internEncoded(lastDefinedTerm, 0, lastDefinedTerm.length));
             reportSize();
         }

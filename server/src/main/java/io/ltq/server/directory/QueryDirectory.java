@@ -6,13 +6,15 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.RecoveredLog;
 import io.ltq.cluster.membership.Membership;
-import io.ltq.engine.execution.CapacityException;
 import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.record.RecordReader;
 import io.ltq.engine.spi.KeyedSequencer;
 import io.ltq.server.auth.Identity;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -41,11 +43,14 @@ public final class QueryDirectory {
         }
     }
 
+    private record Renewal(String queryId, @Nullable String owner) {}
+
     private final ClusterAccess cluster;
     private final LocalQueries localQueries;
     private final QueryLauncher launcher;
     private final Executor workers;
     private final KeyedSequencer<String> logSearches;
+    private final Set<Renewal> pendingRenewals = ConcurrentHashMap.newKeySet();
 
     /** Logs are decoded on {@code workers}. */
     public QueryDirectory(ClusterAccess cluster, LocalQueries localQueries, QueryLauncher launcher, Executor workers) {
@@ -125,25 +130,46 @@ public final class QueryDirectory {
                         : searchMemory(lookup, this::searchLog));
     }
 
+    /** A query must not expire while its owner's calls are refused. If this fails, the client's retry repeats it. */
+    private void renewRetention(Lookup lookup) {
+        Renewal renewal = new Renewal(lookup.queryId(), lookup.identity().owner());
+        if (pendingRenewals.add(renewal)) {
+            cluster.logStore()
+                    .renewRetention(
+                            renewal.queryId(),
+                            (first, last) -> RecordReader.isInterruptedQueryOf(renewal.owner(), first, last))
+                    .whenComplete((unused, failure) -> pendingRenewals.remove(renewal));
+        }
+    }
+
     private CompletableFuture<QueryLocation> searchLog(Lookup lookup) {
-        return cluster.logStore().findWriter(lookup.queryId()).thenCompose(writer -> {
-            Membership membership = cluster.membership();
-            if (!isSameProcess(membership.getSelf(), writer)) {
-                for (Member member : membership.getMembers()) {
-                    if (isSameProcess(member, writer) && !writer.equals(lookup.releasingWriter())) {
-                        return CompletableFuture.completedFuture(new QueryLocation.Remote(member, writer));
+        CompletableFuture<QueryLocation> search = cluster.logStore()
+                .findWriter(lookup.queryId())
+                .thenCompose(writer -> {
+                    Membership membership = cluster.membership();
+                    if (!isSameProcess(membership.getSelf(), writer)) {
+                        for (Member member : membership.getMembers()) {
+                            if (isSameProcess(member, writer) && !writer.equals(lookup.releasingWriter())) {
+                                return CompletableFuture.completedFuture(new QueryLocation.Remote(member, writer));
+                            }
+                        }
+                        // Recovery fences the writer, which a node with an outdated member list must not do.
+                        cluster.readiness().requireReadyToRead();
                     }
-                }
-                // Recovery fences the writer, which a node with an outdated member list must not do.
-                cluster.readiness().requireReady();
+                    QueryLocation.Local interrupted = localQueries.findInterruptedQuery(lookup.queryId(), writer);
+                    if (interrupted != null) {
+                        requireOwner(interrupted.query(), lookup.identity());
+                        if (lookup.intent() instanceof QueryIntent.Read) {
+                            return CompletableFuture.completedFuture(interrupted);
+                        }
+                        cluster.readiness().requireReady();
+                    }
+                    return readLog(lookup, writer);
+                });
+        return search.whenComplete((location, failure) -> {
+            if (failure != null && Failures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
+                renewRetention(lookup);
             }
-            QueryLocation.Local interrupted = localQueries.findInterruptedQuery(lookup.queryId(), writer);
-            if (interrupted != null) {
-                requireOwner(interrupted.query(), lookup.identity());
-            }
-            return interrupted != null && lookup.intent() instanceof QueryIntent.Read
-                    ? CompletableFuture.completedFuture(interrupted)
-                    : readLog(lookup, writer);
         });
     }
 
@@ -152,13 +178,7 @@ public final class QueryDirectory {
         return cluster.logStore()
                 .recoverRecords(lookup.queryId(), writer, memory::addRecordBytes)
                 .thenComposeAsync(log -> resolveStoppedQuery(lookup, writer, log, memory), workers)
-                .whenComplete((location, failure) -> {
-                    memory.close();
-                    // The log must outlast the queries that it waits for. If this fails, the client's retry repeats it.
-                    if (failure != null && Failures.unwrapFailure(failure) instanceof CapacityException) {
-                        cluster.logStore().renewRetention(lookup.queryId());
-                    }
-                });
+                .whenComplete((location, failure) -> memory.close());
     }
 
     private CompletableFuture<QueryLocation> resolveStoppedQuery(
@@ -176,9 +196,12 @@ public final class QueryDirectory {
         if (!query.isAbandoned()) {
             return CompletableFuture.completedFuture(logged);
         }
-        if (lookup.intent() instanceof QueryIntent.Read) {
-            // If the read has outlasted its call, the retry finds the query.
+        boolean isRead = lookup.intent() instanceof QueryIntent.Read;
+        if (isRead || !cluster.readiness().isReady()) {
+            // If the read has outlasted its call or the takeover is refused, the retry finds the query.
             localQueries.retainInterruptedQuery(logged, writer);
+        }
+        if (isRead) {
             return CompletableFuture.completedFuture(logged);
         }
         cluster.readiness().requireReady();

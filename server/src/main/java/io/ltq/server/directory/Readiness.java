@@ -38,7 +38,15 @@ public final class Readiness {
 
     /** Throws {@code unavailable}, with the reason, unless this node is ready. */
     public void requireReady() {
-        String reason = findUnreadyReason();
+        throwIfPresent(findUnreadyReason());
+    }
+
+    /** As {@link #requireReady}, for reading a log, which needs no node with free disk space. */
+    void requireReadyToRead() {
+        throwIfPresent(findReadRefusalReason());
+    }
+
+    private void throwIfPresent(@Nullable String reason) {
         if (reason != null) {
             throw new LtqException(
                     ErrorCode.UNAVAILABLE,
@@ -47,6 +55,13 @@ public final class Readiness {
     }
 
     private @Nullable String findUnreadyReason() {
+        String reason = findReadRefusalReason();
+        return reason != null || logWritable.getAsBoolean()
+                ? reason
+                : "cannot reach enough nodes to replicate a query log";
+    }
+
+    private @Nullable String findReadRefusalReason() {
         if (draining) {
             return "is shutting down";
         }
@@ -56,9 +71,8 @@ public final class Readiness {
         if (membership.hasSlowNetwork()) {
             return "has a much slower network than the other nodes";
         }
-        if (!keysImported.getAsBoolean()) {
-            return "is importing idempotency keys and DPoP proofs from the other nodes";
-        }
-        return logWritable.getAsBoolean() ? null : "cannot reach enough nodes to replicate a query log";
+        return keysImported.getAsBoolean()
+                ? null
+                : "is importing idempotency keys and DPoP proofs from the other nodes";
     }
 }

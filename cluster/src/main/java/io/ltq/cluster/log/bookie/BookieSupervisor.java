@@ -127,9 +127,8 @@ public final class BookieSupervisor implements Closeable {
 
     private void startBookie() throws IOException {
         try {
-            // Only a running bookie deletes the files of expired ledgers, and those files may keep it from starting.
-            if ((hasFailedStart || space == DiskSpace.EXHAUSTED) && DiskIdentity.deleteUnusedStorage(config, store)) {
-                updateDiskSpace();
+            if (hasFailedStart || space == DiskSpace.EXHAUSTED) {
+                deleteExpiredFiles();
             }
             if (space != DiskSpace.EXHAUSTED) {
                 DiskIdentity identity = new DiskIdentity(config, store);
@@ -143,6 +142,15 @@ public final class BookieSupervisor implements Closeable {
         } finally {
             hasAttemptedStart = true;
         }
+    }
+
+    /** Only a running bookie collects the files of expired ledgers, and those files may keep it from starting. */
+    private void deleteExpiredFiles() throws IOException {
+        if (!DiskIdentity.deleteUnusedStorage(config, store) && space != DiskSpace.SUFFICIENT) {
+            // A ledger that a waiting client renews must not retain the files of all others.
+            EmbeddedBookie.deleteExpiredEntryLogs(config, new LedgerCatalog(store).listLedgerIds()::contains);
+        }
+        updateDiskSpace();
     }
 
     /** Probes the disk and registers the bookie's state. Expected once per {@link #INTERVAL}. */

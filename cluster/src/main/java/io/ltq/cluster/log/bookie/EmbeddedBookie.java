@@ -7,13 +7,16 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.EntryLogCompaction;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -21,12 +24,15 @@ import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a BookKeeper storage server. It is assembled without cookies, registration and disk thresholds, which
  * {@link DiskIdentity} and {@link BookieSupervisor} replace.
  */
 final class EmbeddedBookie implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedBookie.class);
     private static final int MIB = 1 << 20;
     private static final String JOURNAL_DIRECTORY = "journal";
     private static final String LEDGER_DIRECTORY = "ledgers";
@@ -106,6 +112,27 @@ final class EmbeddedBookie implements AutoCloseable {
             server.getBookieRequestProcessor().close();
             bookie.shutdown();
             throw e;
+        }
+    }
+
+    /** Deletes the entry logs of a stopped bookie in which no ledger matches {@code ledgerExists}. Needs no free space. */
+    static void deleteExpiredEntryLogs(BookieConfig config, LongPredicate ledgerExists) throws IOException {
+        if (!listDataDirectories(config).stream().allMatch(Files::exists)) {
+            return;
+        }
+        ServerConfiguration configuration = new ServerConfiguration();
+        configureStorage(configuration, config.getStorageDirectory().resolve(LEDGER_DIRECTORY));
+        try (DefaultEntryLogger logger = new DefaultEntryLogger(configuration)) {
+            for (long logId : logger.getEntryLogsSet()) {
+                try {
+                    if (logger.getEntryLogMetadata(logId).getLedgersMap().keys().stream()
+                            .noneMatch(ledgerExists::test)) {
+                        logger.removeEntryLog(logId);
+                    }
+                } catch (IOException e) {
+                    LOG.debug("The entry log {} is unreadable and is kept", logId, e);
+                }
+            }
         }
     }
 

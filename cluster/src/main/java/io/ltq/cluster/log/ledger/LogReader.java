@@ -12,9 +12,12 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.LogFailures;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.bookkeeper.client.api.ReadHandle;
@@ -47,6 +50,18 @@ public final class LogReader {
 
     public List<byte[]> readRecords(LogLocation location) {
         return createScanner(openLedger(location), location).scanRecords();
+    }
+
+    /** Tests the first and the last confirmed record, and holds no others in memory. Returns false for an empty log. */
+    public boolean testBoundaryRecords(LogLocation location, BiPredicate<byte[], byte[]> predicate) {
+        Deque<byte[]> records = new ArrayDeque<>();
+        createScanner(openLedger(location), location).forEachRecord(record -> {
+            if (records.size() == 2) {
+                records.removeLast();
+            }
+            records.addLast(record);
+        });
+        return !records.isEmpty() && predicate.test(records.getFirst(), records.getLast());
     }
 
     /** Passes the acknowledged records of a log that this process writes to {@code action}, in order. */

@@ -1,5 +1,6 @@
 package io.ltq.cluster.log.maintenance;
 
+import io.ltq.api.LtqException;
 import io.ltq.cluster.log.ledger.LedgerClient;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.ClusterClock;
@@ -10,10 +11,13 @@ import io.ltq.cluster.log.metadata.LedgerOwner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -69,19 +73,66 @@ public final class LedgerRetention {
         ledgers.forEach(ledger -> expireLedger(ledger, outages));
     }
 
-    /** Restarts the retention period of a ledger, unless it has just begun. Thread-safe; blocks. */
-    public void renewLedger(long ledgerId) {
-        // After a conflict, the next call renews it.
-        catalog.findLedger(ledgerId)
-                .filter(ledger -> isRenewalDue(ledger.getValue()))
-                .ifPresent(ledger -> catalog.updateLedger(restartPeriod(ledger.getValue()), ledger.getVersion()));
+    /**
+     * Restarts the retention period of a ledger, unless it has just begun. Thread-safe; blocks.
+     *
+     * @param isNeeded reads the ledger. If that fails, it is renewed only while it awaits a stopped bookie.
+     */
+    public void renewLedger(long ledgerId, BooleanSupplier isNeeded) {
+        Optional<LedgerMetadata> due = findDueLedger(ledgerId).map(Versioned::getValue);
+        try {
+            if (due.isPresent() && isNeeded.getAsBoolean()) {
+                updateIfDue(ledgerId, this::restartPeriod);
+            }
+        } catch (LtqException e) {
+            if (due.filter(this::hasStoppedBookie).isEmpty()) {
+                throw e;
+            }
+            updateIfDue(ledgerId, ledger -> restartPeriod(withOutageSinceRenewal(ledger)));
+        }
+    }
+
+    /** After a conflict, the next call renews the ledger. */
+    private void updateIfDue(long ledgerId, UnaryOperator<LedgerMetadata> renewal) {
+        findDueLedger(ledgerId)
+                .ifPresent(ledger -> catalog.updateLedger(renewal.apply(ledger.getValue()), ledger.getVersion()));
+    }
+
+    private Optional<Versioned<LedgerMetadata>> findDueLedger(long ledgerId) {
+        return catalog.findLedger(ledgerId).filter(ledger -> isRenewalDue(ledger.getValue()));
+    }
+
+    private boolean hasStoppedBookie(LedgerMetadata ledger) {
+        Map<BookieId, String> nodeIds = currentDisks.get();
+        return registry.listMembers().stream()
+                .filter(member -> !member.isRunning())
+                .anyMatch(member -> LedgerAttributes.listBookies(ledger).stream()
+                        .anyMatch(bookie -> member.nodeId().equals(nodeIds.get(bookie))));
+    }
+
+    /** Keeps the ended queries from aging. The limit applies to the first renewal, before which the ledger may have been readable. */
+    private LedgerMetadata withOutageSinceRenewal(LedgerMetadata ledger) {
+        if (LedgerAttributes.findOutageStart(ledger).isPresent()) {
+            return ledger;
+        }
+        long earliestMillis = clusterClock.createTimestamp()
+                - getRenewalInterval(ledger).plus(MAX_DETECTION_DELAY).toMillis();
+        return LedgerAttributes.withOutageStart(
+                ledger,
+                Math.max(
+                        earliestMillis,
+                        LedgerAttributes.findStateTimestamp(ledger).orElse(earliestMillis)));
     }
 
     /** Each change of the metadata makes a concurrent repair start again, so renewals must be rare. */
     private boolean isRenewalDue(LedgerMetadata ledger) {
-        Duration interval = getLifetime(ledger, false).dividedBy(MAX_RENEWALS_PER_PERIOD);
+        Duration interval = getRenewalInterval(ledger);
         return LedgerAttributes.findStateTimestamp(ledger).stream()
                 .anyMatch(timestamp -> clusterClock.measureAge(timestamp).compareTo(interval) >= 0);
+    }
+
+    private Duration getRenewalInterval(LedgerMetadata ledger) {
+        return getLifetime(ledger, false).dividedBy(MAX_RENEWALS_PER_PERIOD);
     }
 
     /** A recovery that fails is repeated by a later call. */
