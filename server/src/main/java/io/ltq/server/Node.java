@@ -41,6 +41,7 @@ final class Node implements AutoCloseable {
     private final ResourceStack resources;
     private final ZooKeeperMembership membership;
     private final EngineLayer engineLayer;
+    private final BookKeeperLogStore logStore;
     private final ApiLayer api;
 
     private Node(NodeConfig config, ResourceStack resources) throws IOException {
@@ -70,8 +71,7 @@ final class Node implements AutoCloseable {
         CompletableFuture<Void> initialized = initializeEngine(engineLayer.engine, threads.parsers());
         CuratorFramework curator = resources.addResource(coordinators.createCurator());
         awaitConnection(curator);
-        BookKeeperLogStore logStore =
-                resources.addResource(BookKeeperLogStore.start(config.log(), curator, MemberFilter.of(membership)));
+        logStore = resources.addResource(BookKeeperLogStore.start(config.log(), curator, MemberFilter.of(membership)));
 
         // Admission would take the warm-up for an overload.
         awaitStartup(warmedUp);
@@ -92,8 +92,8 @@ final class Node implements AutoCloseable {
                 resources);
         logStore.pauseRetentionWhile(() -> !api.keys.hasCaughtUp());
         api.admission.addLoadListener(config.self(), membership::reportLoads);
-        bindMetrics(metrics, logStore);
-        ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics, logStore));
+        bindMetrics(metrics);
+        ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics));
         awaitStartup(CompletableFuture.allOf(joined, initialized));
         logStore.startBookie();
         if (!options.warmUpDuration.isZero()) {
@@ -146,13 +146,14 @@ final class Node implements AutoCloseable {
                             && engineLayer.podFetcher.getOpenDocumentCount() == 0,
                     ClusterTimes.COORDINATOR_TIMEOUT.plus(ClusterTimes.SILENCE_TIMEOUT));
             waitUntil(membership.leaveCluster()::isDone, ClusterTimes.COORDINATOR_TIMEOUT);
+            logStore.markDrained();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
         LOG.info("Stopped: node_id={}", config.self().nodeId());
     }
 
-    private void bindMetrics(NodeMetrics metrics, BookKeeperLogStore logStore) {
+    private void bindMetrics(NodeMetrics metrics) {
         metrics.bindQueries(engineLayer.engine, api.localQueries);
         metrics.bindAdmission(api.admission, api.readiness);
         metrics.bindFetchers(engineLayer.podFetcher, engineLayer.fetcher);
@@ -160,7 +161,7 @@ final class Node implements AutoCloseable {
         metrics.bindLog(logStore);
     }
 
-    private Consumer<Router> createOperatorRoutes(NodeMetrics metrics, BookKeeperLogStore logStore) {
+    private Consumer<Router> createOperatorRoutes(NodeMetrics metrics) {
         Consumer<Router> routes =
                 new OperatorEndpoints(api.authenticator, membership, logStore, api.forwarder, this::getLoad)::addRoutes;
         return routes.andThen(new HealthEndpoints(api.readiness, metrics.getRegistry())::addRoutes)

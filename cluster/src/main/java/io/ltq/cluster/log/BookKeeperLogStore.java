@@ -364,6 +364,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         });
     }
 
+    /** Declares the following {@link #close} an orderly stop, after which no recovery waits for this node. */
+    public void markDrained() {
+        bookie.markDrained();
+    }
+
     /** Fails the appends that are still pending, closes this node's ledgers and stops its bookie. */
     @Override
     public void close() {

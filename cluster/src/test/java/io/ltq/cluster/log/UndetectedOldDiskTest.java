@@ -9,10 +9,12 @@ import io.ltq.api.ErrorCode;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.QueryLogStore.WritableLog;
 import io.ltq.cluster.log.ledger.RawLedger;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,63 @@ class UndetectedOldDiskTest extends LogClusterTestBase {
         cluster.startNodes("a", "b", "c");
 
         assertThat(cluster.awaitClaim("b", queryId).earlierRecords()).containsExactlyElementsOf(RECORDS);
+    }
+
+    @Test
+    void doesNotWaitForNodeThatStoppedInOrder() throws IOException {
+        WritableLog log = cluster.writeLog("a", RECORDS.subList(0, 2));
+        drainNode("c");
+        appendRecords(log, RECORDS.subList(2, 5));
+        cluster.crashWriter("a", log.queryId());
+        cluster.stopNodes("b");
+
+        cluster.startNodes("a", "b");
+
+        assertThat(cluster.awaitClaim("b", log.queryId()).earlierRecords()).containsExactlyElementsOf(RECORDS);
+    }
+
+    @Test
+    void waitsForOnlyCopyOnNodeThatStoppedInOrder() throws IOException {
+        WritableLog log = cluster.writeLog("a", RECORDS.subList(0, 2));
+        cluster.stopNodes("c");
+        Path oldCopy = cluster.copyStorage("a");
+        appendRecords(log, RECORDS.subList(2, 5));
+        BookieId bookie = cluster.getBookie("b");
+        cluster.crashWriter("a", log.queryId());
+        drainNode("b");
+        cluster.restoreStorage("a", oldCopy);
+        assertThat(LedgerAttributes.findLastEntryId(cluster.getCurrentLedger(log.queryId()), bookie))
+                .isPresent();
+
+        cluster.startNodes("a", "c");
+        BookKeeperLogStore successor = cluster.getNode("c");
+        LogWriter writer = successor.findWriter(log.queryId()).join();
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertFailure(successor.claimLog(log.queryId(), writer), ErrorCode.UNAVAILABLE);
+        }
+
+        cluster.startNodes("b");
+        assertThat(cluster.awaitClaim("c", log.queryId()).earlierRecords()).containsExactlyElementsOf(RECORDS);
+    }
+
+    @Test
+    void withdrawsRecordOfStopAtNextStart() throws IOException {
+        String queryId = cluster.writeLog("a", RECORDS).queryId();
+        BookieId bookie = cluster.getBookie("c");
+        drainNode("c");
+        assertThat(LedgerAttributes.findLastEntryId(cluster.getCurrentLedger(queryId), bookie))
+                .isPresent();
+
+        cluster.startNodes("c");
+
+        waitUntil(() -> cluster.readRegistration("c").isRunning());
+        assertThat(LedgerAttributes.findLastEntryId(cluster.getCurrentLedger(queryId), bookie))
+                .isEmpty();
+    }
+
+    private void drainNode(String nodeId) {
+        cluster.getNode(nodeId).markDrained();
+        cluster.stopNodes(nodeId);
     }
 
     @Test

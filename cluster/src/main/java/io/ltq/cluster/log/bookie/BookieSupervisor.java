@@ -50,6 +50,7 @@ public final class BookieSupervisor implements Closeable {
     private volatile DiskSpace space = DiskSpace.SUFFICIENT;
     private volatile boolean hasAttemptedStart;
     private volatile boolean isTerminated;
+    private volatile boolean isDrained;
     private boolean hasFailedStart;
 
     private record RunningBookie(EmbeddedBookie bookie, DiskIdentity identity) {}
@@ -208,6 +209,11 @@ public final class BookieSupervisor implements Closeable {
         }
     }
 
+    /** Makes {@link #close} record where this bookie's copies end. */
+    public void markDrained() {
+        isDrained = true;
+    }
+
     @Override
     public synchronized void close() throws IOException {
         RunningBookie stopped = running;
@@ -215,15 +221,21 @@ public final class BookieSupervisor implements Closeable {
         try (lockFile) {
             stopBookie();
             if (store.isConnected()) {
+                boolean wasRegistered;
                 synchronized (registrationLock) {
-                    registry.unregisterNode(config.nodeId());
+                    wasRegistered = registry.unregisterNode(config.nodeId());
                 }
                 if (stopped != null) {
                     stopped.identity().advanceSequence();
+                    // A process that another has replaced does not know the last entries.
+                    if (isDrained && wasRegistered) {
+                        restartGuard.recordStop(
+                                BookieId.parse(stopped.identity().getDiskId()));
+                    }
                 }
             }
         } catch (LtqException e) {
-            LOG.warn("The bookie stays registered until its session expires: {}", e.getMessage());
+            LOG.warn("The coordinators have not recorded the stop of the bookie: {}", e.getMessage());
         }
     }
 }

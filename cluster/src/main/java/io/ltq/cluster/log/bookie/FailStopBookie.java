@@ -69,6 +69,7 @@ final class FailStopBookie extends BookieImpl {
                 directories,
                 NullStatsLogger.INSTANCE,
                 ByteBufAllocator.DEFAULT);
+        storage.registerLedgerDeletionListener(guard::removeDeletedLedger);
         return new FailStopBookie(configuration, storage, diskChecker, directories, guard);
     }
 

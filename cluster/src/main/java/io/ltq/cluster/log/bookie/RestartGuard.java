@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -32,6 +33,7 @@ public final class RestartGuard {
 
     private final LedgerCatalog catalog;
     private final Queue<Comparison> comparisons = new ConcurrentLinkedQueue<>();
+    private final Map<Long, Long> lastEntryIds = new ConcurrentHashMap<>();
     private volatile Set<Long> fencedLedgerIds = Set.of();
     private volatile Map<Long, UnclosedLedger> unclosedLedgers = Map.of();
 
@@ -47,17 +49,14 @@ public final class RestartGuard {
         Set<Long> fencedIds = new HashSet<>();
         Map<Long, UnclosedLedger> unclosed = new HashMap<>();
         for (Versioned<LedgerMetadata> versioned : catalog.readLedgers(ledgerId -> true)) {
-            LedgerMetadata ledger = versioned.getValue();
+            boolean isHolder =
+                    LedgerAttributes.listBookies(versioned.getValue()).contains(bookie);
+            LedgerMetadata ledger = isHolder ? recordRestart(versioned, bookie) : versioned.getValue();
             // A recovery changes the state before it fences. A paused writer may use an ensemble that repair replaced.
             if (ledger.getState() != LedgerMetadata.State.OPEN) {
                 fencedIds.add(ledger.getLedgerId());
             }
-            if (!LedgerAttributes.listBookies(ledger).contains(bookie)) {
-                continue;
-            }
-            if (ledger.isClosed()) {
-                markUnverified(versioned);
-            } else {
+            if (isHolder && !ledger.isClosed()) {
                 unclosed.put(ledger.getLedgerId(), new UnclosedLedger());
             }
         }
@@ -65,12 +64,40 @@ public final class RestartGuard {
         unclosedLedgers = unclosed;
     }
 
-    /** Writes even an unverified ledger, so that a repair which began before the restart cannot mark it. */
-    private void markUnverified(Versioned<LedgerMetadata> ledger) {
-        if (catalog.updateLedger(LedgerAttributes.withVerified(ledger.getValue(), false), ledger.getVersion())
-                .isEmpty()) {
-            catalog.findLedger(ledger.getValue().getLedgerId()).ifPresent(this::markUnverified);
+    /**
+     * Withdraws what the metadata says about the copy on {@code bookie}, and returns the result. Writes even an unchanged
+     * ledger, so that a repair or a stop which began before the restart cannot complete.
+     */
+    private LedgerMetadata recordRestart(Versioned<LedgerMetadata> versioned, BookieId bookie) {
+        LedgerMetadata ledger = LedgerAttributes.withLastEntryId(
+                LedgerAttributes.withVerified(versioned.getValue(), false), bookie, null);
+        return catalog.updateLedger(ledger, versioned.getVersion()).isPresent()
+                ? ledger
+                : catalog.findLedger(ledger.getLedgerId())
+                        .map(current -> recordRestart(current, bookie))
+                        .orElse(ledger);
+    }
+
+    /**
+     * Stores in each unclosed ledger the last entry that the stopped {@code bookie} can have acknowledged, so that no recovery
+     * waits for a node that was removed. Blocks.
+     */
+    void recordStop(BookieId bookie) {
+        for (Versioned<LedgerMetadata> versioned : catalog.readLedgers(ledgerId -> true)) {
+            LedgerMetadata ledger = versioned.getValue();
+            long ledgerId = ledger.getLedgerId();
+            boolean isKnown = lastEntryIds.containsKey(ledgerId) || !unclosedLedgers.containsKey(ledgerId);
+            if (isKnown
+                    && !ledger.isClosed()
+                    && LedgerAttributes.listBookies(ledger).contains(bookie)) {
+                long entryId = lastEntryIds.getOrDefault(ledgerId, -1L);
+                catalog.changeLedger(ledgerId, current -> LedgerAttributes.withLastEntryId(current, bookie, entryId));
+            }
         }
+    }
+
+    void removeDeletedLedger(long ledgerId) {
+        lastEntryIds.remove(ledgerId);
     }
 
     boolean isFenced(long ledgerId) {
@@ -79,6 +106,7 @@ public final class RestartGuard {
 
     /** Records an entry from the ledger's writer. Called by the bookie's single I/O thread. */
     void recordEntry(long ledgerId, long entryId) {
+        lastEntryIds.merge(ledgerId, entryId, Math::max);
         UnclosedLedger ledger = unclosedLedgers.get(ledgerId);
         if (ledger != null && ledger.firstNewEntryId == Long.MAX_VALUE) {
             ledger.firstNewEntryId = entryId;

@@ -2,18 +2,20 @@ package io.ltq.cluster.log.maintenance;
 
 import io.ltq.cluster.log.bookie.RestartGuard;
 import io.ltq.cluster.log.ledger.LedgerCopier;
+import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.util.AvailabilityOfEntriesOfLedger;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
  * Serves the comparisons that this node's {@link RestartGuard} requests. One succeeds only if every other bookie of the
- * ledger answers or has lost its disk for good. One thread calls {@link #runComparisons}, which blocks.
+ * ledger answers, has stopped in order or has lost its disk for good. One thread calls {@link #runComparisons}, which blocks.
  */
 public final class BookieCatchUp {
 
@@ -49,11 +51,18 @@ public final class BookieCatchUp {
     private void compareCopies(RestartGuard.Comparison comparison, LedgerMetadata ledger) {
         Set<BookieId> disks = currentDisks.get();
         // A recovery reads only from the last ensemble.
-        List<AvailabilityOfEntriesOfLedger> copies = ledger.getAllEnsembles().lastEntry().getValue().stream()
+        List<LongPredicate> copies = ledger.getAllEnsembles().lastEntry().getValue().stream()
                 .filter(bookie -> !bookie.equals(comparison.bookie()) && disks.contains(bookie))
-                .map(bookie -> copier.fenceAndListEntries(ledger.getLedgerId(), bookie))
+                .map(bookie -> listPossibleEntries(ledger, bookie))
                 .toList();
-        guard.completeComparison(
-                comparison, entryId -> copies.stream().anyMatch(copy -> copy.isEntryAvailable(entryId)));
+        guard.completeComparison(comparison, entryId -> copies.stream().anyMatch(copy -> copy.test(entryId)));
+    }
+
+    /** A bookie that starts after the recovery has begun accepts no entry, so the record of its stop stays true. */
+    private LongPredicate listPossibleEntries(LedgerMetadata ledger, BookieId bookie) {
+        OptionalLong lastEntryId = LedgerAttributes.findLastEntryId(ledger, bookie);
+        return lastEntryId.isPresent()
+                ? entryId -> entryId <= lastEntryId.getAsLong()
+                : copier.fenceAndListEntries(ledger.getLedgerId(), bookie)::isEntryAvailable;
     }
 }

@@ -97,10 +97,12 @@ public final class BookieRegistry implements Closeable {
         });
     }
 
-    /** Removes the registration that this session has made, if any. */
-    public void unregisterNode(String nodeId) {
+    /** Removes the registration that this session has made, and returns whether there was one. */
+    public boolean unregisterNode(String nodeId) {
         String path = MetadataStore.getChildPath(ROOT, nodeId);
-        findOwnNode(path).ifPresent(node -> store.deleteNode(path, node.version()));
+        Optional<MetadataStore.Node> ownNode = findOwnNode(path);
+        ownNode.ifPresent(node -> store.deleteNode(path, node.version()));
+        return ownNode.isPresent();
     }
 
     private Optional<MetadataStore.Node> findOwnNode(String path) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerAttributes {
     private static final String VERIFIED_KEY = "verified";
     private static final String RETENTION_KEY = "retentionMillis";
+    private static final String LAST_ENTRY_KEY_PREFIX = "lastEntry.";
     private static final String OUTAGE_START_KEY = "outageStart";
     private static final String OUTAGE_TOTAL_KEY = "outageMillis";
 
@@ -87,6 +88,17 @@ public final class LedgerAttributes {
     public static Duration measureOutages(LedgerMetadata ledger, ClusterClock clock) {
         return measureCurrentOutage(ledger, clock)
                 .plusMillis(findNumber(ledger, OUTAGE_TOTAL_KEY).orElse(0));
+    }
+
+    /** Returns the highest entry id that {@code bookie} had received when it stopped in order, unless it has started since. */
+    public static OptionalLong findLastEntryId(LedgerMetadata ledger, BookieId bookie) {
+        return findNumber(ledger, LAST_ENTRY_KEY_PREFIX + bookie.getId());
+    }
+
+    /** A null {@code entryId} removes the attribute. */
+    public static LedgerMetadata withLastEntryId(LedgerMetadata ledger, BookieId bookie, @Nullable Long entryId) {
+        return withAttribute(
+                ledger, LAST_ENTRY_KEY_PREFIX + bookie.getId(), entryId == null ? null : Json.encodeValue(entryId));
     }
 
     /** Returns the bookies of all ensembles that the ledger has had. */
