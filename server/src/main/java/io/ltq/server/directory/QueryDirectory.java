@@ -43,14 +43,15 @@ public final class QueryDirectory {
         }
     }
 
-    private record Renewal(String queryId, @Nullable String owner) {}
+    private record RetentionRequest(
+            String queryId, @Nullable String owner) {}
 
     private final ClusterAccess cluster;
     private final LocalQueries localQueries;
     private final QueryLauncher launcher;
     private final Executor workers;
     private final KeyedSequencer<String> logSearches;
-    private final Set<Renewal> pendingRenewals = ConcurrentHashMap.newKeySet();
+    private final Set<RetentionRequest> pendingRenewals = ConcurrentHashMap.newKeySet();
 
     /** Logs are decoded on {@code workers}. */
     public QueryDirectory(ClusterAccess cluster, LocalQueries localQueries, QueryLauncher launcher, Executor workers) {
@@ -132,7 +133,9 @@ public final class QueryDirectory {
 
     /** A query must not expire while its owner's calls are refused. If this fails, the client's retry repeats it. */
     private void renewRetention(Lookup lookup) {
-        Renewal renewal = new Renewal(lookup.queryId(), lookup.identity().owner());
+        // A renewed DPoP token is verified only after the log has been read, which may be what was refused.
+        RetentionRequest renewal =
+                new RetentionRequest(lookup.queryId(), lookup.identity().getKeyOwner());
         if (pendingRenewals.add(renewal)) {
             cluster.logStore()
                     .renewRetention(
