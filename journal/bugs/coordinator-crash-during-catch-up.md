@@ -1,6 +1,6 @@
 # A coordinator that crashed while it caught up never started again
 
-**Found by** an independent test of the operator's tools, run by a model. Script: `operator-coordinator-crash-during-sync`.
+**Found by** an independent test of the operator's tools, run by a model. Scripts: `operator-coordinator-crash-during-sync`, and `operator-full-coordinator-never-starts`, in which a full disk ends the catch-up.
 
 **Symptom.** It exited at every start with `The current epoch, 1, is older than the last zxid`. After their next restart, the other two then did not vote.
 

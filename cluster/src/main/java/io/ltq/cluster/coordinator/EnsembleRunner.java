@@ -56,6 +56,13 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
         }
     }
 
+    private IOException stopAfterEpochFailure(IOException cause) {
+        IOException failure = new IOException(
+                "cannot write the epoch in " + config.dataDirectory() + ": " + cause.getMessage(), cause);
+        stopAfterFailure(failure);
+        return failure;
+    }
+
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
         return new QuorumPeer() {
@@ -73,6 +80,24 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
             @Override
             public void setZKDatabase(ZKDatabase defaultDatabase) {
                 super.setZKDatabase(new EpochRecoveringDatabase(this));
+            }
+
+            @Override
+            public void setAcceptedEpoch(long epoch) throws IOException {
+                try {
+                    super.setAcceptedEpoch(epoch);
+                } catch (IOException e) {
+                    throw stopAfterEpochFailure(e);
+                }
+            }
+
+            @Override
+            public void setCurrentEpoch(long epoch) throws IOException {
+                try {
+                    super.setCurrentEpoch(epoch);
+                } catch (IOException e) {
+                    throw stopAfterEpochFailure(e);
+                }
             }
 
             @Override

@@ -160,6 +160,34 @@ class CoordinatorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"acceptedEpoch", "currentEpoch"})
+    @Tag("slow")
+    void memberStopsIfItCannotWriteItsEpoch(String fileName) throws Exception {
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, null)) {
+            createZnode(
+                    new CoordinatorClients(
+                            ensemble.createClients().getAddresses().subList(0, 1), null),
+                    "/committed");
+            for (int index = 0; index < 3; index++) {
+                ensemble.stopMember(index);
+            }
+            // The file is replaced through a temporary one. A directory of that name prevents it.
+            Path temporaryFile = ensemble.getDataDirectory(0).resolve("version-2/" + fileName + ".tmp");
+            Files.createDirectories(temporaryFile.resolve("child"));
+
+            for (int index = 0; index < 3; index++) {
+                ensemble.startMember(index);
+            }
+
+            assertTimeoutPreemptively(
+                    TIMEOUT,
+                    () -> assertThatThrownBy(ensemble.getMember(0)::awaitTermination)
+                            .hasMessageContainingAll("cannot write the epoch", fileName));
+            assertThat(listZnodes(ensemble.createClients())).contains("committed");
+        }
+    }
+
     /** A member that catches up logs the leader's transactions first, and then replaces its file of the epoch. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
