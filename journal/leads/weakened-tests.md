@@ -11,7 +11,7 @@ An independent review, run by a model, compared each with the code at 9a765811. 
 | `AdmissionPolicyTest.doesNotTakeAStarvedQueryForASmallOne` | Present, and unchanged since 0.2.0 |
 | `LinkExplosionTest` | `endsFiftyQueriesThroughTheHubWithinTheirBudgets` runs without the earlier homepages. Only the test that allows no `busy` has them |
 | `ShardBalancingTest`, the upper bounds | 23% and 21% |
-| `PromiseChecker`, the reasons at a stalled pod and in an outage | Only `timeout`, `unreachable`, `pod_unavailable` and `deadline`, where any had passed. After an outage, only `pod_unavailable`, for 8 s instead of 10. Any `deadline` needs a query that lasted its timeout. In 1,120 runs (seeds 0-999, and 30 of each compound fault), this added one failure: seed 107, which is still owed. The predicted `pod_rate_limit` never occurred |
+| `PromiseChecker`, the reasons at a stalled pod and in an outage | Only `timeout`, `unreachable`, `pod_unavailable` and `deadline`, where any had passed. After an outage, only `pod_unavailable`, for 8 s instead of 10. Any `deadline` needs a query that lasted its timeout. In 1,120 runs (seeds 0-999, and 30 of each compound fault), this added one failure: seed 107, which is still owed. The predicted `pod_rate_limit` never occurred. Seeds 200-999 pass in this form at 6f7a26f4 |
 | `LargeDocumentTest`, the two lone queries | Submitted once. Of 16 such queries that followed each other without a pause, on shared cores, none was refused |
 | `AdmissionPolicyTest.refusesComputationWhileRunningQueriesExceedTheirEstimates` | The case of 50 ms is back, and passes |
 | `BodyBacklogTest.fetchesAllBodiesFromServerThatLimitsStreamResets` | Fewer than 4,096 requests for 2,048 documents. Five runs, two of them on one shared core, made 2,367 to 2,547 |
@@ -48,7 +48,6 @@ Worst first. None of these changed in 0.3.0.
 | Fault tests run without the default warm-up and the optimizing compiler, at 2 queries a second, with one token per viewer | Remove `--warm-up=0s` and `-XX:TieredStopAtLevel=1` from the system tests' `TestCluster`, and `--warm-up=8s` from `VirtualNetwork`. Set `FaultRun.QUERIES_PER_SECOND` to 4. Mint a token per call | Possibly `timeout` for the hub's profile on a starved node, which [stopped when the compiler was dropped](../fault-testing.md). Each start takes up to 20 s longer |
 | `FaultRun` verifies only accepted queries | Bound the share that is refused | `busy` just after a node's loss or cold start |
 | `PodSaturation` does not show saturation during a fault | Take the maximum only over the requests between the fault and the recovery | Short scenarios, in which a handover leaves only three permits |
-| CI runs simulation seeds 0-199, and 0-29 of each compound fault | Run `ClusterSimulationTest` with `-Dltq.firstSeed=200 -Dltq.seedCount=800`. The journal has no such run since 0.2.0 | Unknown. A change of timing has since exposed [a real bug](../bugs/retransmission-after-handover.md) and [a gap in the simulated TCP](fixes.md) |
 | Tests skip without namespaces, `/dev/net/tun`, libfaketime or the public data sets | Let `.ci/run` fail on any skip in the Surefire reports that a list does not name | None on a complete machine. CI installs libfaketime, but checks none of the others |
 
 ## Unexplained failures and gaps
