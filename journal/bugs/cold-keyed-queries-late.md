@@ -1,4 +1,4 @@
-# Cold nodes answer small keyed queries late instead of with `busy` (mostly fixed)
+# Cold nodes answer small keyed queries late instead of with `busy` (partly fixed)
 
 **Found by** an independent test of load, run by a model. Script: `load-cold-keyed-queries`, whose calls now come from four processes, with the same load and bounds.
 
@@ -26,16 +26,16 @@ At 400 a second, most late queries are admitted in the first 3 s, when no single
 - A node has one call for key lookups in flight per peer, and the next call carries all that have waited (`CallBatcher`). A lookup is decided as before.
 
 **Runs.** Calls with neither `busy` nor an answer within 2 s, one run per figure. The nodes, clients and pods had the cores to themselves.
-Other work on the same host changed their speed between runs, and the last row had the least. On eight such cores, 800 calls a second are no overload, and the script passed before the fix too.
+Other work on the same host probably changed their speed between runs, and the same version varies widely on four cores. On eight such cores, 800 calls a second are no overload, and the script passed before the fix too.
 
 | Version | Five cores, of 12,000 | Four cores, of 12,000 | Eight cores, of 24,000 at 1,600 a second |
 | --- | --- | --- | --- |
-| Before | 3,364, of which 523 got 503 | | 9,945 got 503, no response or a late one, with a profiler on one node |
+| Before | 3,364, of which 523 got 503 | No verdict | 8,281, of which 5,356 got 503 |
 | A fixed limit | 115 | 6,248, of which 5,959 got 503 | 61 |
 | A fixed limit, and batched lookups | 66 | 340, of which one got 503 | 0 |
 | Batched, and 0.2 added per accepted query | 2,089 | | |
 | Batched, and 0.1 added per accepted query | 111 | | |
-| **Chosen** | 13 and 0 | 1 | 0 |
+| **Chosen** | 13 and 0 | 1, 6,269 and 845, of which 0, 5,834 and 425 got 503 | 0 and 7 |
 
 A fixed limit would refuse in `HotPodTest`, whose rounds without refusals had up to 71 queries starting on a node. The chosen limit was then above 2,700, and at least 168 in the
 rounds at 120 a second, which had up to 6. These figures are from one node of each cluster, in a run on eight cores that passed.
@@ -43,7 +43,7 @@ rounds at 120 a second, which had up to 6. These figures are from one node of ea
 **Cost.** On eight cores, 1,963 of the script's 12,000 queries now get `busy`. Before, all were answered, within 1.4 s at p99 instead of 0.7 s. A lookup can wait for
 an earlier call, so a key whose registrars are silent gets 503 up to 2 s later. The peer protocol has a new call.
 
-**Open.** Where the refusals alone saturate the API's loops, as in the slower runs on four cores, `busy` takes seconds and a few answers are late. A warm node's limit is too high
+**Open.** Where the refusals alone saturate the API's loops, as in the slower runs on four cores, `busy` takes seconds, and lookups time out with 503. A warm node's limit is too high
 to take effect, so only the work window protects it; such an overload was not measured.
 
 **Tests.** `StartingQueriesTest`, `CallBatcherTest` and `RemoteRegistrarTest`.
