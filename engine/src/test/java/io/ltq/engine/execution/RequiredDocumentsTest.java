@@ -321,6 +321,27 @@ class RequiredDocumentsTest {
         assertUnavailable(runQuery(request), "blocks is unavailable: failed");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 2 * BLOCK_LIST_DELAY_MILLIS})
+    void ignoresProfileOutsideWithinThatOnlyTheQueryReachesByRedirect(int redirectDelayMillis) {
+        web.putTurtle("me", "<me> :follows <ann>, <old> ; :blockList <blocks> .");
+        web.putTurtle("blocks", "<blocks> " + SEE_ALSO + " <page> .");
+        web.putResponse("old", SimulatedWeb.createRedirect("page"));
+        web.putResponse("page", new FetchResult.NotRdf("text/html"));
+        web.setDelayMillis(path -> Map.of("blocks", BLOCK_LIST_DELAY_MILLIS, "old", redirectDelayMillis)
+                .getOrDefault(path, 10));
+        List<String> within = Stream.of("ann", "blocks", "old")
+                .map(SimulatedWeb.ORIGIN::concat)
+                .toList();
+
+        QueryHandle query = runQuery(createRequest(NAMES)
+                .setRequired(":blockList/:next")
+                .setReachability(new Reachability(Reachability.Rule.QUERY, null, within)));
+
+        assertThat(query.getRowCount()).isOne();
+        assertThat(Simulation.getEnd(query).hints()).singleElement().asString().contains("/page", "within");
+    }
+
     private static QueryRequest.Builder createRequest(String query) {
         return Simulation.createRequest(query).setRequired(":blockList");
     }

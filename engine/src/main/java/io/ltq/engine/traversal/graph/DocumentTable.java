@@ -127,8 +127,7 @@ public final class DocumentTable {
             return null;
         }
         if (!scope.containsUrl(bytes, offset, urlLength)) {
-            Document seedDocument = findDocument(dictionary.findEncoded(bytes, offset, urlLength));
-            return seedDocument != null && seedDocument.getSupplier() == null ? seedDocument : null;
+            return findSeedDocument(dictionary.findEncoded(bytes, offset, urlLength));
         }
         int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
         int nextIndex = getSize();
@@ -137,6 +136,20 @@ public final class DocumentTable {
             document.setLink(sourceTerm, predicate);
         }
         return document;
+    }
+
+    /** Returns the known document that a link to {@code urlTerm} reaches. A redirect's target is not thereby in scope. */
+    @Nullable
+    Document findLinkedDocument(int urlTerm) {
+        byte[] bytes = dictionary.getArray(urlTerm);
+        int offset = dictionary.getOffset(urlTerm);
+        int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(urlTerm));
+        return scope.containsUrl(bytes, offset, urlLength) ? findDocument(urlTerm) : findSeedDocument(urlTerm);
+    }
+
+    private @Nullable Document findSeedDocument(int urlTerm) {
+        Document document = findDocument(urlTerm);
+        return document != null && document.getSupplier() == null ? document : null;
     }
 
     /** Declares that the rule demands {@code document} whatever the link queries yield, as it does a seed's. */

@@ -127,7 +127,9 @@ public final class RequiredDocuments implements LinkExtractor {
     }
 
     private void requireDocument(Document copy) {
-        Document document = documents.findDocument(copy.getUrlTerm());
+        Document document = copy.getIncomingRedirectCount() > 0
+                ? documents.findDocument(copy.getUrlTerm())
+                : documents.findLinkedDocument(copy.getUrlTerm());
         if (document == null) {
             Document supplier = requireNonNull(
                     documents.findDocument(requireNonNull(copy.getSupplier()).getUrlTerm()));
@@ -161,7 +163,7 @@ public final class RequiredDocuments implements LinkExtractor {
 
     /** The link can shorten a redirect chain, which the query's table limits. */
     private void onLinkFollowed(Document copy, Role role) {
-        Document document = documents.findDocument(copy.getUrlTerm());
+        Document document = documents.findLinkedDocument(copy.getUrlTerm());
         if (document != null) {
             documents.getRedirects().lowerDepth(document, 0);
         }
