@@ -25,6 +25,15 @@
 - **Cost:** the other nodes carry all of that node's pods. While a named server is down, each node that needs it, and three others, probe it
   every 2 s. Such a node reads the heartbeats of those three, and all heartbeats only once one of them has connected.
 
+## A server that is down hid the lost route
+
+- **Found by** an independent test of the core, run by a model. Script: `core-unrouted-node-keeps-pods`.
+- **Symptom:** a node had no route since its start, and each query also linked to a server that was down for all. It kept its pods for the whole 55 s.
+- **Cause:** the only suspect was the last origin to fail. Whenever that was the stopped server, the other members could not confirm, and the count of probes began again.
+- **Fix:** the suspects are the first four origins to fail, and stay until the verdict.
+- **Cost:** up to five connections per probe instead of two.
+- **Test:** `ConnectionHistoryTest`.
+
 ## What remains
 
 Until the handover, the node's pods are listed as failed. Each named server that is down delays it by about 10 to 15 s. At most half of the nodes

@@ -12,5 +12,5 @@
 - **Test:** `PoolDelayTest.extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner`. Both seeds pass, which is weaker evidence, since
   the fix changes their random numbers too.
 - **Runs:** all of `ClusterSimulationTest` and seeds 200-999 passed with this fix. They passed again with the later ones for
-  [idle connections](idle-connections-starve-server.md), [routes](node-without-route.md) and [pauses](node-pause-prolongs-retry-after.md). On a busy machine,
+  [idle connections](idle-connections-starve-server.md), [routes](node-without-route.md), [pauses](node-pause-prolongs-retry-after.md) and [hung pods](hung-pod-skips-neighbors.md). On a busy machine,
   800 seeds exceed the test's timeout of 10 minutes, so that run called `ClusterSimulation.runSeed` directly.

@@ -8,8 +8,8 @@ public interface RouteMonitor {
     /** What this process may be unable to reach. */
     enum Scope {
         /**
-         * The suspects are the origin of the last failed connection attempt and that of the last successful one, if any. There is
-         * none if some origin has responded or accepted a connection since that failure.
+         * The suspects are the first few origins whose connection attempts have failed since any origin responded or accepted a
+         * connection. If there is one, the origin of the last successful attempt is a suspect too.
          */
         ALL_ORIGINS,
 

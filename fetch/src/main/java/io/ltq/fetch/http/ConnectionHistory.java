@@ -3,7 +3,6 @@ package io.ltq.fetch.http;
 import io.ltq.fetch.RouteMonitor.Scope;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,11 @@ final class ConnectionHistory {
     /** Each response searches {@link #failedNamedOrigins}. An origin that finds no room is recorded at a later failure. */
     private static final int MAX_FAILED_NAMED_COUNT = 8;
 
+    /** Some may be down for all members, which then need another to confirm that this process has no route. */
+    private static final int MAX_FAILED_COUNT = 4;
+
+    private final CopyOnWriteArrayList<String> failedOrigins = new CopyOnWriteArrayList<>();
     private final CopyOnWriteArrayList<String> failedNamedOrigins = new CopyOnWriteArrayList<>();
-    private volatile @Nullable String failedOrigin;
     private volatile @Nullable String connectedOrigin;
 
     /** Records an attempt that failed or was abandoned with {@code error}. An address that the policy blocks is no evidence. */
@@ -22,7 +24,9 @@ final class ConnectionHistory {
         if (error instanceof Connector.BlockedAddressException) {
             return;
         }
-        failedOrigin = rules.origin();
+        if (failedOrigins.size() < MAX_FAILED_COUNT) {
+            failedOrigins.addIfAbsent(rules.origin());
+        }
         if (rules.named() && failedNamedOrigins.size() < MAX_FAILED_NAMED_COUNT) {
             failedNamedOrigins.addIfAbsent(rules.origin());
         }
@@ -35,15 +39,15 @@ final class ConnectionHistory {
 
     /** Runs for each response, so it avoids writes to the shared cache lines. */
     void recordResponse(String origin) {
-        if (failedOrigin != null) {
-            failedOrigin = null;
+        if (!failedOrigins.isEmpty()) {
+            failedOrigins.clear();
         }
         failedNamedOrigins.remove(origin);
     }
 
     void clearSuspectOrigins(Scope scope, List<String> origins) {
         switch (scope) {
-            case ALL_ORIGINS -> failedOrigin = null;
+            case ALL_ORIGINS -> failedOrigins.clear();
             case NAMED_ORIGIN -> failedNamedOrigins.removeAll(origins);
         }
     }
@@ -52,11 +56,10 @@ final class ConnectionHistory {
         if (scope == Scope.NAMED_ORIGIN) {
             return failedNamedOrigins.stream().limit(1).toList();
         }
-        String failed = failedOrigin;
-        return failed == null
+        List<String> failed = List.copyOf(failedOrigins);
+        return failed.isEmpty()
                 ? List.of()
-                : Stream.of(failed, connectedOrigin)
-                        .filter(Objects::nonNull)
+                : Stream.concat(failed.stream(), Stream.ofNullable(connectedOrigin))
                         .distinct()
                         .toList();
     }

@@ -114,7 +114,7 @@ final class StorageDiscovery {
         return pod;
     }
 
-    private static boolean isUndiscovered(PodRequest request) {
+    static boolean isUndiscovered(PodRequest request) {
         return request.pod.undiscovered != null && !request.location.matchedPattern();
     }
 

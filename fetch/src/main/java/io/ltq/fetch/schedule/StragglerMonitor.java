@@ -146,6 +146,7 @@ final class StragglerMonitor {
     /** Counts a request for which no connection to {@code pod} could be established. */
     void recordUnreachable(Pod pod) {
         recordFailure(pod, clock.getMonotonicNanos(), Long.MAX_VALUE, clock.getMonotonicNanos());
+        requireNonNull(pod.silence).serverSilenceNanos = Long.MAX_VALUE;
     }
 
     /** An unread request keeps its permit indefinitely, so queued waiters must be skipped instead of timing out in turn. */
@@ -161,6 +162,7 @@ final class StragglerMonitor {
                 Math.max(silence.getRemainingNanos(clock), RunningClock.MAX_GAP_NANOS),
                 clock);
         silence.timedOutAtNanos = PodSilence.WHOLE_SERVER;
+        silence.serverSilenceNanos = silenceNanos;
         if (pod.queue != null) {
             wheel.schedulePod(pod, clock.getNanos());
         }
@@ -201,6 +203,9 @@ final class StragglerMonitor {
         counters.addCount(FetchCounter.TIMEOUTS, 1);
         if (!exchange.answered && exchange.startNanos >= request.pod.lastResponseNanos) {
             recordFailure(request.pod, request.sentAtNanos, expiredNanos, request.sentAtNanos + expiredNanos);
+            if (StorageDiscovery.isUndiscovered(request)) {
+                requireNonNull(request.pod.silence).recordDirectory(request.url);
+            }
         }
         request.removeWaiters(
                 waiter -> waiter.getTimeoutNanos() == expiredNanos || handle.hasTimedOut(waiter.getTimeoutNanos()),

@@ -2,6 +2,7 @@ package io.ltq.fetch.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.Reason;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.time.Duration;
@@ -106,6 +107,29 @@ class StorageDiscoveryTest {
         assertThat(pods.fetchDocument("anonymous", "/a/doc").isRead()).isFalse();
         assertThat(pods.fetchDocument("anonymous", "/b/doc").isRead()).isTrue();
         assertThat(pods.arrivals).hasSize(2);
+    }
+
+    @Test
+    void readsUndiscoveredNeighborsOfAPodThatHangs() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> Reply.of(200, arrival.path().startsWith("/hung/") ? SimulatedPods.NEVER : 10);
+        List<Demand> hung = pods.requestDocuments("bob", "/hung/", 30);
+        pods.runFor(200);
+        List<Demand> neighbors = pods.requestDocuments("alice", "/neighbor", 8);
+        pods.runFor(10_000);
+
+        assertThat(neighbors).allMatch(Demand::isRead);
+        assertThat(hung).extracting(Demand::getReason).containsOnly(Reason.TIMEOUT, Reason.POD_UNAVAILABLE);
+    }
+
+    @Test
+    void skipsAllOfAnUndiscoveredOriginOnceSeveralDirectoriesHang() {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> Reply.of(200, SimulatedPods.NEVER);
+        List<Demand> demands = pods.requestDocuments("bob", "/page", 30);
+        pods.runFor(4000);
+
+        assertThat(demands).extracting(Demand::getReason).containsOnly(Reason.TIMEOUT, Reason.POD_UNAVAILABLE);
     }
 
     @Test
