@@ -41,6 +41,9 @@ public record FetchConfig(
     /** How long a credential or a document stays in memory at most after its last use. */
     public static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
+    /** A backlog of fewer users at a pod waits for its deadlines instead of being shed. */
+    public static final int MIN_SHEDDING_USER_COUNT = 4;
+
     public static final FetchConfig DEFAULT = new FetchConfig(
             Math.min(512L * MIB, Runtime.getRuntime().maxMemory() / 16),
             32 * MIB,

@@ -18,8 +18,11 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
+import io.ltq.server.auth.PodLookups;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -222,6 +225,20 @@ class DpopSignInTest {
                 .runQuery(selectValues("3"));
 
         assertThat(reply.status()).isEqualTo(201);
+    }
+
+    @Test
+    void spreadsProfileLookupsOverEnoughUsersForAPodToShedTheirExcess() {
+        PodLookups lookups =
+                new PodLookups(node.engine(), cluster.pods, url -> false, Runnable::run, TimeSource.SYSTEM);
+        publishProfile(OWN_ISSUER);
+
+        for (int index = 0; index < 3 * FetchConfig.MIN_SHEDDING_USER_COUNT; index++) {
+            assertThat(lookups.fetchIssuers(WEB_ID).join()).containsExactly(OWN_ISSUER);
+        }
+
+        assertThat(cluster.pods.contexts.stream().map(FetchContext::user).distinct())
+                .hasSize(FetchConfig.MIN_SHEDDING_USER_COUNT);
     }
 
     private void publishProfile(String issuer) {

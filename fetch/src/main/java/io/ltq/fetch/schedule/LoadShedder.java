@@ -4,6 +4,7 @@ import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ltq.api.Reason;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import java.util.List;
@@ -20,7 +21,7 @@ final class LoadShedder {
     /** The time within which a waiter learns that it is skipped. */
     private static final long DECISION_NANOS = SECONDS.toNanos(1);
 
-    private static final int MIN_USER_COUNT = 4;
+    private static final int MIN_USER_COUNT = FetchConfig.MIN_SHEDDING_USER_COUNT;
 
     /** The limit allows this many requests in 3 s. If they take longer, the cause may be a slow owner, so none is shed. */
     private static final int MIN_KEPT_COUNT = 3 * SendAuthority.POD_PERMIT_COUNT;

@@ -24,6 +24,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.Representation;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.credential.TokenEndpointClient;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,11 +43,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the lookups of sign-in as anonymous requests of the cluster's fetcher, so that the address guard and the pod
  * limit apply. A profile is read by a query, so that it may have any syntax and redirect that a query accepts. At a pod,
- * all lookups together have the share of one user.
+ * the lookups of keys together have the share of one user, and those of profiles that of {@link #PROFILE_USER_COUNT}.
  */
 public final class PodLookups implements WebLookups {
     private static final String USER = "sign-in";
     private static final String LISTED_ISSUER_USER = "sign-in at a listed issuer";
+
+    /** A pod sheds no backlog of fewer users. It would send each request just before its deadline, so that all would fail. */
+    private static final int PROFILE_USER_COUNT = FetchConfig.MIN_SHEDDING_USER_COUNT;
+
     private static final int MAX_OPEN_LOOKUPS = 512;
     private static final int MAX_REDIRECT_COUNT = 5;
     private static final int MAX_JSON_BYTES = 64 << 10;
@@ -62,6 +68,7 @@ public final class PodLookups implements WebLookups {
     private final Predicate<String> isBlockedUrl;
     private final Executor workers;
     private final TimeSource time;
+    private final AtomicInteger profileLookupCount = new AtomicInteger();
 
     // Separate, because anyone can cause a lookup of keys, but only a validly signed token that of a profile.
     private final LookupSlots jsonSlots = new LookupSlots(MAX_OPEN_LOOKUPS);
@@ -169,7 +176,8 @@ public final class PodLookups implements WebLookups {
             return engine.startQuery(
                     engine.prepareQuery(request),
                     UUID.randomUUID().toString(),
-                    new Caller(USER, null),
+                    new Caller(
+                            USER + " " + Math.floorMod(profileLookupCount.getAndIncrement(), PROFILE_USER_COUNT), null),
                     QueryLog.DISCARDING);
         } catch (LtqException invalidSeed) {
             throw Jwts.createRejection("the token's webid claim is not an http(s) IRI");
