@@ -15,6 +15,6 @@ which may be the anonymous view, if the node's clock agrees.
 pods, and a pod whose clock is ahead would still cause the bug.
 
 **Cost:** A query that outlives its token and gets no renewal is partial, also over public documents that it reads with
-the token, and ends up to 5 s later. A token that is no JWT states no expiry, so only a 401 reveals it.
+the token, and ends up to 5 s later. A token that is no JWT states no expiry, and [needs other evidence](opaque-token-expiry.md).
 
 **Test:** `ExpiredTokenTest`.

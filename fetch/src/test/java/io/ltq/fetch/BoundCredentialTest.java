@@ -2,6 +2,7 @@ package io.ltq.fetch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -40,7 +41,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -53,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BoundCredentialTest extends LoopbackFixture {
     private final AtomicInteger issuedCount = new AtomicInteger();
     private final AtomicInteger nextIssuerStatus = new AtomicInteger();
+    private volatile int lastingIssuerStatus;
     private volatile String tokenType = "DPoP";
     private volatile String tokenEndpoint;
     private volatile int lifetimeSeconds = 600;
@@ -236,6 +241,22 @@ class BoundCredentialTest extends LoopbackFixture {
     }
 
     @Test
+    void obtainsATokenWhileTheCommonPoolIsOccupied() {
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin(), "id", "secret");
+        TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
+        Semaphore occupation = new Semaphore(0);
+        for (int index = 0; index < 2 * Runtime.getRuntime().availableProcessors(); index++) {
+            ForkJoinPool.commonPool().execute(occupation::acquireUninterruptibly);
+        }
+        try {
+            assertThat(fetchDocument(pod.getOrigin() + "/a/doc", credential)).isInstanceOf(Fetched.class);
+        } finally {
+            occupation.release(Integer.MAX_VALUE);
+        }
+    }
+
+    @Test
     void doesNotBlameTheCredentialForASkippedTokenRequest() {
         String issuer = startIssuer().getOrigin();
         nextIssuerStatus.set(429);
@@ -287,6 +308,39 @@ class BoundCredentialTest extends LoopbackFixture {
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(() -> assertThat(getBodyText(fetchDocument(pod.getOrigin() + "/a/doc", credential)))
                         .isNotEqualTo("DPoP token-1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, Fetched", "502, Missed"})
+    void usesNoResponseAfterTheLifetimeOfAnOpaqueToken(int issuerStatus, String expectedResult) {
+        // The fetcher would serve no request whose time lies in its future.
+        AtomicLong offsetNanos = new AtomicLong(-SECONDS.toNanos(lifetimeSeconds));
+        TimeSource time = new TimeSource() {
+            @Override
+            public long getNanos() {
+                return System.nanoTime() + offsetNanos.get();
+            }
+
+            @Override
+            public long getEpochMillis() {
+                return System.currentTimeMillis();
+            }
+        };
+        PodCredential credential =
+                new PodCredential.ClientCredentials(startIssuer().getOrigin(), "id", "secret");
+        TestServer pod = startServer(Protocol.HTTP_1, call -> {
+            boolean isExpired = call.headers().get("authorization").equals("DPoP token-1");
+            if (isExpired) {
+                lastingIssuerStatus = issuerStatus;
+                offsetNanos.set(0);
+            }
+            call.sendStatus(isExpired ? 404 : 200);
+        });
+
+        FetchResult result = startQueryOnNewNode(pod.getOrigin() + "/a/doc", credential, time)
+                .join();
+
+        assertThat(result.getClass().getSimpleName()).isEqualTo(expectedResult);
     }
 
     @Test
@@ -401,9 +455,13 @@ class BoundCredentialTest extends LoopbackFixture {
 
     /** Each node obtains its own token, and the fixture's fetcher is the owner of all pods. */
     private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential) {
+        return startQueryOnNewNode(url, credential, TimeSource.SYSTEM);
+    }
+
+    private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential, TimeSource time) {
         long nowNanos = System.nanoTime();
         CompletableFuture<FetchResult> result = new CompletableFuture<FetchResult>().orTimeout(2, MINUTES);
-        FetchSession session = new ClientCredentialsFetcher(getFetcher(), TimeSource.SYSTEM)
+        FetchSession session = new ClientCredentialsFetcher(getFetcher(), time)
                 .openSession(
                         new FetchContext(
                                 user, credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 600),
@@ -429,7 +487,7 @@ class BoundCredentialTest extends LoopbackFixture {
     private TestServer startIssuer(Protocol protocol) {
         String expectedAuthorization = "Basic " + Base64.getEncoder().encodeToString("id:secret".getBytes(UTF_8));
         TestServer issuer = startServer(protocol, call -> {
-            int status = nextIssuerStatus.getAndSet(0);
+            int status = Math.max(nextIssuerStatus.getAndSet(0), lastingIssuerStatus);
             if (status != 0) {
                 call.sendStatus(status, "retry-after", "3600");
             } else if (call.path().equals("/.well-known/openid-configuration")) {

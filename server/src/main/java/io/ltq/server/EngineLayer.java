@@ -10,6 +10,7 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.credential.ClientCredentialsFetcher;
+import io.ltq.fetch.credential.OpaqueTokenFetcher;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
 import java.io.IOException;
@@ -57,7 +58,7 @@ final class EngineLayer {
         engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());
         engine = new QueryEngine(
                 engineConfig,
-                new ClientCredentialsFetcher(fetcher, time),
+                new OpaqueTokenFetcher(new ClientCredentialsFetcher(fetcher, time), time),
                 time,
                 () -> api.join().admission.selectEventLoop(),
                 threads.parsers());

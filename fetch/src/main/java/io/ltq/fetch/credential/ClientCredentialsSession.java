@@ -1,5 +1,6 @@
 package io.ltq.fetch.credential;
 
+import static io.ltq.fetch.credential.CredentialThreads.EXECUTOR;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +8,7 @@ import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.Reason;
+import io.ltq.api.TokenClaims;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -16,6 +18,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.engine.spi.LinkHint;
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.ClientCredentialsFetcher.Client;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,20 +32,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While its credential is client credentials, holds requests until there is a token, renews that, and repeats a rejected
- * request once with another token. Otherwise it only forwards. Thread-safe. Its listener takes no lock, because the
+ * request once with another token. It also repeats a request that was open when a token without {@code exp} expired, since
+ * the pod's owner cannot detect that. Otherwise it only forwards. Thread-safe. Its listener takes no lock, because the
  * delegate may hold its own.
  */
 final class ClientCredentialsSession extends ForwardingFetchSession {
-    private static final Executor RENEWAL_TIMER = CompletableFuture.delayedExecutor(500, MILLISECONDS);
+    private static final Executor RENEWAL_TIMER = CompletableFuture.delayedExecutor(500, MILLISECONDS, EXECUTOR);
 
     private record Request(int id, String url, FetchPriority priority) {}
 
-    private record SentRequest(Request request, Client client, PodCredential.Dpop token) {}
+    private record SentRequest(
+            Request request,
+            Client client,
+            PodCredential.Dpop token,
+            @Nullable TokenValidity validity,
+            boolean wasRejected) {}
 
     /** {@code initialDelayNanos} is the client's fault delay before this session used it. */
     private record ClientUse(Client client, long initialDelayNanos) {}
 
     private final FetchListener listener;
+    private final TimeSource time;
     private final Function<PodCredential.ClientCredentials, Client> clients;
 
     /** The requests that may be repeated, by id. */
@@ -53,12 +63,21 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
     // Guarded by this.
     private List<Request> unflushedRequests = new ArrayList<>();
     private PodCredential.@Nullable Dpop installedToken;
+    private boolean statesExpiry;
+
+    /** Null if the installed token states its expiry. */
+    private @Nullable TokenValidity validity;
+
     private boolean closed;
 
     private ClientCredentialsSession(
-            FetchSession delegate, FetchListener listener, Function<PodCredential.ClientCredentials, Client> clients) {
+            FetchSession delegate,
+            FetchListener listener,
+            TimeSource time,
+            Function<PodCredential.ClientCredentials, Client> clients) {
         super(delegate);
         this.listener = listener;
+        this.time = time;
         this.clients = clients;
     }
 
@@ -66,6 +85,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             DocumentFetcher fetcher,
             FetchContext context,
             FetchListener listener,
+            TimeSource time,
             Function<PodCredential.ClientCredentials, Client> clients) {
         // No result precedes the first request.
         AtomicReference<FetchListener> receiver = new AtomicReference<>(listener);
@@ -76,6 +96,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
                         credentials == null ? context : context.withCredential(new PodCredential.Withheld()),
                         (requestId, result) -> requireNonNull(receiver.get()).onResult(requestId, result)),
                 listener,
+                time,
                 clients);
         receiver.set(session::acceptResult);
         if (credentials != null) {
@@ -162,6 +183,14 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
         if (!token.equals(installedToken)) {
             installedToken = token;
             super.updateCredential(client.scope().bindToken(token));
+            statesExpiry = TokenClaims.parseCredential(token).findExpiryMillis().isPresent();
+        }
+        // An issuer may extend the same token.
+        long expiryNanos = client.tokens().getExpiryNanos();
+        if (statesExpiry) {
+            validity = null;
+        } else {
+            validity = validity == null ? new TokenValidity(time, expiryNanos) : validity.renewUntil(expiryNanos);
         }
     }
 
@@ -175,7 +204,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
         if (token.isDone()) {
             sendWithToken(requests, use, token);
         } else {
-            token.whenCompleteAsync((issued, failure) -> sendWithToken(requests, use, token));
+            token.whenCompleteAsync((issued, failure) -> sendWithToken(requests, use, token), EXECUTOR);
         }
     }
 
@@ -193,8 +222,8 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             requests.forEach(request -> listener.onResult(request.id(), result));
         } else {
             installToken(use.client(), token.join());
-            requests.forEach(
-                    request -> sentRequests.put(request.id(), new SentRequest(request, use.client(), token.join())));
+            requests.forEach(request -> sentRequests.put(
+                    request.id(), new SentRequest(request, use.client(), token.join(), validity, false)));
             forwardRequests(requests);
         }
     }
@@ -207,13 +236,25 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
     private void acceptResult(int requestId, FetchResult result) {
         SentRequest sent = sentRequests.isEmpty() ? null : sentRequests.remove(requestId);
         if (sent != null
+                && sent.validity() != null
+                && sent.validity().hasEnded()
+                && !(result instanceof FetchResult.Missed)) {
+            EXECUTOR.execute(() -> resendRequest(sent.request()));
+        } else if (sent != null
+                && !sent.wasRejected()
                 && result instanceof FetchResult.Missed missed
                 && missed.reason() == Reason.CREDENTIAL_REJECTED) {
-            CompletableFuture.supplyAsync(() -> sent.client().tokens().replaceToken(sent.token()))
+            CompletableFuture.supplyAsync(() -> sent.client().tokens().replaceToken(sent.token()), EXECUTOR)
                     .thenCompose(replacement -> replacement)
-                    .whenCompleteAsync((token, failure) -> repeatRequest(sent, token, result));
+                    .whenCompleteAsync((token, failure) -> repeatRequest(sent, token, result), EXECUTOR);
         } else {
             listener.onResult(requestId, result);
+        }
+    }
+
+    private synchronized void resendRequest(Request request) {
+        if (!closed) {
+            sendRequests(List.of(request));
         }
     }
 
@@ -229,6 +270,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             listener.onResult(sent.request().id(), rejection);
         } else {
             installToken(use.client(), token);
+            sentRequests.put(sent.request().id(), new SentRequest(sent.request(), use.client(), token, validity, true));
             forwardRequests(List.of(sent.request()));
         }
     }

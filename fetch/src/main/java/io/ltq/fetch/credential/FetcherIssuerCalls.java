@@ -1,5 +1,7 @@
 package io.ltq.fetch.credential;
 
+import static io.ltq.fetch.credential.CredentialThreads.EXECUTOR;
+
 import io.ltq.api.ErrorCode;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
@@ -36,7 +38,7 @@ final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
     @Override
     public CompletableFuture<Response> sendRequest(DocumentUrl url, PodCredential.@Nullable Dpop authentication) {
         // The caller may be a listener, which must not call the fetcher.
-        return CompletableFuture.supplyAsync(() -> fetchResult(url, authentication))
+        return CompletableFuture.supplyAsync(() -> fetchResult(url, authentication), EXECUTOR)
                 .thenCompose(started -> started)
                 .thenApply(FetcherIssuerCalls::toResponse);
     }
@@ -59,12 +61,14 @@ final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
         openSession = session;
         session.requestDocument(0, url.getCacheKey(), FetchPriority.URGENT);
         session.flushRequests();
-        return response.whenCompleteAsync((result, failure) -> {
-            long delayNanos = getFaultDelayNanos();
-            openSession = null;
-            endedDelayNanos = delayNanos;
-            session.close();
-        });
+        return response.whenCompleteAsync(
+                (result, failure) -> {
+                    long delayNanos = getFaultDelayNanos();
+                    openSession = null;
+                    endedDelayNanos = delayNanos;
+                    session.close();
+                },
+                EXECUTOR);
     }
 
     private static Response toResponse(FetchResult result) {

@@ -62,6 +62,11 @@ final class RenewingTokenSource {
         return latestRequest;
     }
 
+    /** Returns the end of the latest token's lifetime. */
+    synchronized long getExpiryNanos() {
+        return expiresAtNanos;
+    }
+
     private CompletableFuture<PodCredential.Dpop> requestToken(long nowNanos) {
         return issuer.get()
                 .whenComplete((grant, error) -> recordGrant(grant, nowNanos))
