@@ -6,10 +6,10 @@
 
 **Cause.** Only the query's node knew `expires_in`. The pod's owner kept sending the queued requests with the expired token.
 
-**Fix.** The query's node uses no response to a request that was open when such a token expired without a successor (`TokenValidity`). It repeats the request with the next token, or fails it with the issuer's error.
+**Fix.** The owners get the token with the end of its `expires_in`, and treat that [like an `exp`](expired-token.md). They compare it with their own clock instead of the pod's `Date`, since a node has computed it.
 
-**Not chosen.** Giving the owners the expiry. They compare it with the pod's `Date`, so the skew of the node's clock would fail working pods.
+**Failed attempt.** Repeating the open requests at the query's node after the expiry. The owner had stored the 404 for the client, and served it again for the next token.
 
-**Cost.** The node does not know when a request was sent, so it also repeats those that were sent just before the expiry, or after a late renewal.
+**Cost.** The peer protocol has one more field. The expiry is off by the difference of two nodes' clocks.
 
 **Test.** `BoundCredentialTest.usesNoResponseAfterTheLifetimeOfAnOpaqueToken`.

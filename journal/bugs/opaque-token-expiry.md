@@ -4,7 +4,10 @@
 
 **Cause.** The pod treats the token as none, and hides the document with 403 or 404. Only a 401 or the token's `exp` counted as a rejection.
 
-**Fix.** A 403 or 404 to a token without `exp` waits until that token has again read a private document of the same query (`TokenProbe`). If it no longer does, the request is repeated with a renewed token, or
+**Fix.** ltq uses the two kinds of evidence that exist.
+
+- A response whose `WWW-Authenticate` reports `invalid_token` is `credential_rejected`, whatever its status.
+- A 403 or 404 to a token without `exp` waits until that token has again read a private document of the same query (`TokenProbe`). If it no longer does, the request is repeated with a renewed token, or
   fails as `credential_rejected`. A document counts as private if an anonymous request for it is refused. The candidates are the first five documents read, and then ever fewer: 17 of 100, and 40 of 20,000.
 
 **Cost.** Only for such tokens: a refusal is reported up to 0.3 s and two round trips later, and more for the first one, which waits for the anonymous requests. One pod gets up to three more requests a second while refusals arrive.

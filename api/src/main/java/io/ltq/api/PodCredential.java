@@ -66,8 +66,10 @@ public sealed interface PodCredential {
     /**
      * Internal to ltq: a token that a node has obtained with the client credentials whose hash is {@code clientHash}. Tokens
      * with the same hash share responses. It is no JSON subtype, so that no API request can supply a hash.
+     *
+     * @param expiryMillis the end of the grant's {@code expires_in} on the cluster's clock, for a token without {@code exp}
      */
-    record IssuedToken(Dpop dpop, String clientHash) implements PodCredential {
+    record IssuedToken(Dpop dpop, String clientHash, long expiryMillis) implements PodCredential {
         @Override
         public String toString() {
             return "IssuedToken[redacted]";

@@ -14,7 +14,7 @@ public interface RouteMonitor {
         ALL_ORIGINS,
 
         /**
-         * The suspect is one origin that a pod pattern names without a wildcard, and that has neither responded nor accepted a
+         * The suspect is one origin that a pod pattern names without a wildcard or that serves a listed issuer, and that has neither responded nor accepted a
          * connection since a failed attempt. Several such origins are suspects in the order of their failures.
          */
         NAMED_ORIGIN

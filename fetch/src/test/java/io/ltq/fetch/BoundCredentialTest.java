@@ -29,6 +29,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.Representation;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
@@ -200,7 +201,8 @@ class BoundCredentialTest extends LoopbackFixture {
             PodCredential.Dpop token = new PodCredential.Dpop(
                     "token-" + index, new ECKeyGenerator(Curve.P_256).generate().toJSONObject());
             results.addAll(startQuery(
-                    List.of(pod.getOrigin() + "/a/doc"), new PodCredential.IssuedToken(token, "ab".repeat(32))));
+                    List.of(pod.getOrigin() + "/a/doc"),
+                    new PodCredential.IssuedToken(token, "ab".repeat(32), Long.MAX_VALUE)));
         }
         await().until(() -> sessions.stream().allMatch(session -> session.getFaultDelayNanos() > 0));
 
@@ -221,11 +223,12 @@ class BoundCredentialTest extends LoopbackFixture {
         authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         List<CompletableFuture<FetchResult>> results = startQuery(
                 List.of(pod.getOrigin() + "/a/doc"),
-                new PodCredential.IssuedToken(new PodCredential.Dpop("old", key), clientHash));
+                new PodCredential.IssuedToken(new PodCredential.Dpop("old", key), clientHash, Long.MAX_VALUE));
         await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);
 
         sessions.get(0)
-                .updateCredential(new PodCredential.IssuedToken(new PodCredential.Dpop("fresh", key), clientHash));
+                .updateCredential(new PodCredential.IssuedToken(
+                        new PodCredential.Dpop("fresh", key), clientHash, Long.MAX_VALUE));
         permitCount.set(SendAuthority.POD_PERMIT_COUNT);
 
         assertThat(getBodyText(results.get(0).join())).isEqualTo("DPoP fresh");
@@ -233,8 +236,8 @@ class BoundCredentialTest extends LoopbackFixture {
 
     @Test
     void readsNoIssuedTokenFromJson() {
-        byte[] json = Json.encodeValue(
-                new PodCredential.IssuedToken(new PodCredential.Dpop("token", Map.of("kty", "EC")), "ab".repeat(32)));
+        byte[] json = Json.encodeValue(new PodCredential.IssuedToken(
+                new PodCredential.Dpop("token", Map.of("kty", "EC")), "ab".repeat(32), Long.MAX_VALUE));
 
         assertThatThrownBy(() -> Json.decodeValue(json, PodCredential.class))
                 .hasCauseInstanceOf(InvalidTypeIdException.class);
@@ -313,9 +316,9 @@ class BoundCredentialTest extends LoopbackFixture {
     @ParameterizedTest
     @CsvSource({"0, Fetched", "502, Missed"})
     void usesNoResponseAfterTheLifetimeOfAnOpaqueToken(int issuerStatus, String expectedResult) {
-        // The fetcher would serve no request whose time lies in its future.
-        AtomicLong offsetNanos = new AtomicLong(-SECONDS.toNanos(lifetimeSeconds));
-        TimeSource time = new TimeSource() {
+        lifetimeSeconds = 20;
+        AtomicLong offsetNanos = new AtomicLong();
+        timeSource = new TimeSource() {
             @Override
             public long getNanos() {
                 return System.nanoTime() + offsetNanos.get();
@@ -323,7 +326,7 @@ class BoundCredentialTest extends LoopbackFixture {
 
             @Override
             public long getEpochMillis() {
-                return System.currentTimeMillis();
+                return System.currentTimeMillis() + offsetNanos.get() / 1_000_000;
             }
         };
         PodCredential credential =
@@ -332,15 +335,29 @@ class BoundCredentialTest extends LoopbackFixture {
             boolean isExpired = call.headers().get("authorization").equals("DPoP token-1");
             if (isExpired) {
                 lastingIssuerStatus = issuerStatus;
-                offsetNanos.set(0);
+                offsetNanos.set(SECONDS.toNanos(lifetimeSeconds));
             }
             call.sendStatus(isExpired ? 404 : 200);
         });
 
-        FetchResult result = startQueryOnNewNode(pod.getOrigin() + "/a/doc", credential, time)
-                .join();
+        FetchResult result = fetchDocument(pod.getOrigin() + "/a/doc", credential);
 
-        assertThat(result.getClass().getSimpleName()).isEqualTo(expectedResult);
+        assertThat(result.getClass().getSimpleName()).as("%s", result).isEqualTo(expectedResult);
+        assertThat(pod.calls).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ISSUER_METADATA", "LISTED_ISSUER_METADATA"})
+    void suspectsItsRouteToAnIssuerOnlyIfThatIsListed(Representation representation) {
+        TestServer stopped = new TestServer(Protocol.HTTP_1, null, Call::sendTurtle);
+        String origin = stopped.getOrigin();
+        stopped.close();
+        policy = new FetchPolicy(List.of(), List.of(origin), List.of(), List.of(), true);
+
+        assertMissed(fetchDocument(representation.qualifyUrl(origin + "/keys")), Reason.UNREACHABLE);
+
+        assertThat(getFetcher().getRouteMonitor().listSuspectOrigins(RouteMonitor.Scope.NAMED_ORIGIN))
+                .isEqualTo(representation == Representation.LISTED_ISSUER_METADATA ? List.of(origin) : List.of());
     }
 
     @Test
@@ -455,13 +472,9 @@ class BoundCredentialTest extends LoopbackFixture {
 
     /** Each node obtains its own token, and the fixture's fetcher is the owner of all pods. */
     private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential) {
-        return startQueryOnNewNode(url, credential, TimeSource.SYSTEM);
-    }
-
-    private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential, TimeSource time) {
         long nowNanos = System.nanoTime();
         CompletableFuture<FetchResult> result = new CompletableFuture<FetchResult>().orTimeout(2, MINUTES);
-        FetchSession session = new ClientCredentialsFetcher(getFetcher(), time)
+        FetchSession session = new ClientCredentialsFetcher(getFetcher(), TimeSource.SYSTEM)
                 .openSession(
                         new FetchContext(
                                 user, credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 600),

@@ -67,6 +67,17 @@ class OpaqueTokenTest extends LoopbackFixture {
         assertThat(fetchInSession("missing")).isEqualTo(new FetchResult.Absent(404));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 403, 404})
+    void usesNoResponseThatReportsAnInvalidToken(int status) {
+        TestServer reporter = startServer(
+                Protocol.HTTP_1, call -> call.sendStatus(status, "www-authenticate", "Bearer error=\"invalid_token\""));
+
+        FetchResult result = fetchDocument(reporter.getOrigin() + "/a/doc", new PodCredential.Bearer("expired"));
+
+        assertMissed(result, Reason.CREDENTIAL_REJECTED, "invalid_token");
+    }
+
     private void serveCall(Call call) {
         boolean isAuthorized = ("Bearer " + validToken).equals(call.headers().get("authorization"));
         if (call.path().contains("public") || (isAuthorized && call.path().contains("private"))) {

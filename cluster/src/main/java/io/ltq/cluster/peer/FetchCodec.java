@@ -116,6 +116,7 @@ final class FetchCodec {
         } else if (credential instanceof PodCredential.IssuedToken issued) {
             Frames.writeJson(output.writeByte(ISSUED_CREDENTIAL), issued.dpop());
             Frames.writeString(output, issued.clientHash());
+            output.writeLong(issued.expiryMillis());
         } else {
             Frames.writeJson(output.writeByte(JSON_CREDENTIAL), credential);
         }
@@ -127,7 +128,7 @@ final class FetchCodec {
             case BEARER_CREDENTIAL -> new PodCredential.Bearer(Frames.readString(input));
             case ISSUED_CREDENTIAL ->
                 new PodCredential.IssuedToken(
-                        Frames.readJson(input, PodCredential.Dpop.class), Frames.readString(input));
+                        Frames.readJson(input, PodCredential.Dpop.class), Frames.readString(input), input.readLong());
             default -> Frames.readJson(input, PodCredential.class);
         };
     }

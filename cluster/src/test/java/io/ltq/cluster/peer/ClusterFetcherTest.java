@@ -252,7 +252,7 @@ class ClusterFetcherTest {
 
         waitUntil(() -> ownerPods.updatedCredentials.contains(third));
 
-        PodCredential issued = new PodCredential.IssuedToken(new PodCredential.Dpop("t", Map.of("kty", "EC")), "ab");
+        PodCredential issued = new PodCredential.IssuedToken(new PodCredential.Dpop("t", Map.of("kty", "EC")), "ab", 7);
         session.updateCredential(issued);
 
         waitUntil(() -> ownerPods.updatedCredentials.contains(issued));

@@ -15,6 +15,7 @@ import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,14 @@ public final class AccessToken {
     private final @Nullable String tokenHash;
     private final @Nullable SignedProof signedProof;
     private final long expiryMillis;
+    private final boolean statesExpiry;
 
     AccessToken(String token, @Nullable ProofSigner signer) {
+        this(token, signer, Long.MAX_VALUE);
+    }
+
+    /** {@code grantExpiryMillis} applies if {@code token} has no {@code exp}. */
+    AccessToken(String token, @Nullable ProofSigner signer, long grantExpiryMillis) {
         this.signer = signer;
         authorization = new HeaderField(HeaderField.Name.AUTHORIZATION, (signer == null ? "Bearer " : "DPoP ") + token);
         bearerFields = List.of(authorization);
@@ -44,7 +51,9 @@ public final class AccessToken {
                 ? null
                 : Base64URL.encode(Sha256.computeHash(token.getBytes(US_ASCII))).toString();
         signedProof = null;
-        expiryMillis = TokenClaims.parseToken(token).findExpiryMillis().orElse(Long.MAX_VALUE);
+        OptionalLong statedMillis = TokenClaims.parseToken(token).findExpiryMillis();
+        expiryMillis = statedMillis.orElse(grantExpiryMillis);
+        statesExpiry = statedMillis.isPresent();
     }
 
     private AccessToken(AccessToken token, SignedProof signedProof) {
@@ -54,11 +63,17 @@ public final class AccessToken {
         tokenHash = token.tokenHash;
         this.signedProof = signedProof;
         expiryMillis = token.expiryMillis;
+        statesExpiry = token.statesExpiry;
     }
 
-    /** Returns the epoch time from which pods refuse this token, or {@link Long#MAX_VALUE} if it states none. */
+    /** Returns the epoch time from which pods refuse this token, or {@link Long#MAX_VALUE} if that is unknown. */
     public long getExpiryMillis() {
         return expiryMillis;
+    }
+
+    /** Returns whether the expiry is the token's {@code exp}. Otherwise it is a time on the cluster's clock. */
+    public boolean statesExpiry() {
+        return statesExpiry;
     }
 
     /**

@@ -41,7 +41,7 @@ public final class ClientCredentialsFetcher implements DocumentFetcher {
         return context.credential() == null
                 ? delegate.openSession(context, listener)
                 : ClientCredentialsSession.openSession(
-                        delegate, context, listener, time, credentials -> getClient(credentials, context.user()));
+                        delegate, context, listener, credentials -> getClient(credentials, context.user()));
     }
 
     private Client getClient(PodCredential.ClientCredentials credentials, String user) {

@@ -8,7 +8,6 @@ import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.Reason;
-import io.ltq.api.TokenClaims;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -18,7 +17,6 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.engine.spi.LinkHint;
-import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.ClientCredentialsFetcher.Client;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While its credential is client credentials, holds requests until there is a token, renews that, and repeats a rejected
- * request once with another token. It also repeats a request that was open when a token without {@code exp} expired, since
- * the pod's owner cannot detect that. Otherwise it only forwards. Thread-safe. Its listener takes no lock, because the
+ * request once with another token. Otherwise it only forwards. Thread-safe. Its listener takes no lock, because the
  * delegate may hold its own.
  */
 final class ClientCredentialsSession extends ForwardingFetchSession {
@@ -41,18 +38,12 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
 
     private record Request(int id, String url, FetchPriority priority) {}
 
-    private record SentRequest(
-            Request request,
-            Client client,
-            PodCredential.Dpop token,
-            @Nullable TokenValidity validity,
-            boolean wasRejected) {}
+    private record SentRequest(Request request, Client client, PodCredential.Dpop token) {}
 
     /** {@code initialDelayNanos} is the client's fault delay before this session used it. */
     private record ClientUse(Client client, long initialDelayNanos) {}
 
     private final FetchListener listener;
-    private final TimeSource time;
     private final Function<PodCredential.ClientCredentials, Client> clients;
 
     /** The requests that may be repeated, by id. */
@@ -62,22 +53,13 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
 
     // Guarded by this.
     private List<Request> unflushedRequests = new ArrayList<>();
-    private PodCredential.@Nullable Dpop installedToken;
-    private boolean statesExpiry;
-
-    /** Null if the installed token states its expiry. */
-    private @Nullable TokenValidity validity;
-
+    private PodCredential.@Nullable IssuedToken installedToken;
     private boolean closed;
 
     private ClientCredentialsSession(
-            FetchSession delegate,
-            FetchListener listener,
-            TimeSource time,
-            Function<PodCredential.ClientCredentials, Client> clients) {
+            FetchSession delegate, FetchListener listener, Function<PodCredential.ClientCredentials, Client> clients) {
         super(delegate);
         this.listener = listener;
-        this.time = time;
         this.clients = clients;
     }
 
@@ -85,7 +67,6 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             DocumentFetcher fetcher,
             FetchContext context,
             FetchListener listener,
-            TimeSource time,
             Function<PodCredential.ClientCredentials, Client> clients) {
         // No result precedes the first request.
         AtomicReference<FetchListener> receiver = new AtomicReference<>(listener);
@@ -96,7 +77,6 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
                         credentials == null ? context : context.withCredential(new PodCredential.Withheld()),
                         (requestId, result) -> requireNonNull(receiver.get()).onResult(requestId, result)),
                 listener,
-                time,
                 clients);
         receiver.set(session::acceptResult);
         if (credentials != null) {
@@ -180,17 +160,11 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
     }
 
     private void installToken(Client client, PodCredential.Dpop token) {
-        if (!token.equals(installedToken)) {
-            installedToken = token;
-            super.updateCredential(client.scope().bindToken(token));
-            statesExpiry = TokenClaims.parseCredential(token).findExpiryMillis().isPresent();
-        }
-        // An issuer may extend the same token.
-        long expiryNanos = client.tokens().getExpiryNanos();
-        if (statesExpiry) {
-            validity = null;
-        } else {
-            validity = validity == null ? new TokenValidity(time, expiryNanos) : validity.renewUntil(expiryNanos);
+        PodCredential.IssuedToken issued =
+                client.scope().bindToken(token, client.tokens().getExpiryMillis());
+        if (!issued.equals(installedToken)) {
+            installedToken = issued;
+            super.updateCredential(issued);
         }
     }
 
@@ -222,8 +196,8 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             requests.forEach(request -> listener.onResult(request.id(), result));
         } else {
             installToken(use.client(), token.join());
-            requests.forEach(request -> sentRequests.put(
-                    request.id(), new SentRequest(request, use.client(), token.join(), validity, false)));
+            requests.forEach(
+                    request -> sentRequests.put(request.id(), new SentRequest(request, use.client(), token.join())));
             forwardRequests(requests);
         }
     }
@@ -236,12 +210,6 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
     private void acceptResult(int requestId, FetchResult result) {
         SentRequest sent = sentRequests.isEmpty() ? null : sentRequests.remove(requestId);
         if (sent != null
-                && sent.validity() != null
-                && sent.validity().hasEnded()
-                && !(result instanceof FetchResult.Missed)) {
-            EXECUTOR.execute(() -> resendRequest(sent.request()));
-        } else if (sent != null
-                && !sent.wasRejected()
                 && result instanceof FetchResult.Missed missed
                 && missed.reason() == Reason.CREDENTIAL_REJECTED) {
             CompletableFuture.supplyAsync(() -> sent.client().tokens().replaceToken(sent.token()), EXECUTOR)
@@ -249,12 +217,6 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
                     .whenCompleteAsync((token, failure) -> repeatRequest(sent, token, result), EXECUTOR);
         } else {
             listener.onResult(requestId, result);
-        }
-    }
-
-    private synchronized void resendRequest(Request request) {
-        if (!closed) {
-            sendRequests(List.of(request));
         }
     }
 
@@ -270,7 +232,6 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
             listener.onResult(sent.request().id(), rejection);
         } else {
             installToken(use.client(), token);
-            sentRequests.put(sent.request().id(), new SentRequest(sent.request(), use.client(), token, validity, true));
             forwardRequests(List.of(sent.request()));
         }
     }

@@ -67,13 +67,18 @@ public final class CredentialRegistry {
         PodCredential.Dpop dpop = credential instanceof PodCredential.IssuedToken issued
                 ? issued.dpop()
                 : (PodCredential.Dpop) credential;
-        CredentialScope tokenScope = credential instanceof PodCredential.IssuedToken ? CredentialScope.of(dpop) : scope;
+        CredentialScope tokenScope =
+                credential instanceof PodCredential.IssuedToken issued ? CredentialScope.ofToken(issued) : scope;
+        long grantExpiryMillis =
+                credential instanceof PodCredential.IssuedToken issued ? issued.expiryMillis() : Long.MAX_VALUE;
         try {
             return new Credential(
                     scope,
                     tokenScope,
                     null,
-                    tokenSources.get(tokenScope, key -> createBoundSource(dpop)).source(),
+                    tokenSources
+                            .get(tokenScope, key -> createBoundSource(dpop, grantExpiryMillis))
+                            .source(),
                     signingPool);
         } catch (LtqException e) {
             return new Credential(scope, tokenScope, null, () -> CompletableFuture.failedFuture(e), signingPool);
@@ -86,10 +91,10 @@ public final class CredentialRegistry {
     }
 
     /** The credential is retained as text and as header values. */
-    private CachedSource createBoundSource(PodCredential.Dpop dpop) {
+    private CachedSource createBoundSource(PodCredential.Dpop dpop, long grantExpiryMillis) {
         ProofSigner signer = new ProofSigner(ProofKey.parseKey(dpop.privateJwk()));
         return new CachedSource(
-                createFixedSource(new AccessToken(dpop.token(), signer)),
+                createFixedSource(new AccessToken(dpop.token(), signer, grantExpiryMillis)),
                 SOURCE_OVERHEAD_BYTES + 2 * Json.encodeValue(dpop).length);
     }
 

@@ -40,9 +40,15 @@ public final class CredentialScope {
         return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
     }
 
+    /** Identifies one token of a client. The hash covers the expiry, since an issuer may extend the same token. */
+    static CredentialScope ofToken(PodCredential.IssuedToken issued) {
+        String text = Json.MAPPER.valueToTree(issued.dpop()) + " " + issued.expiryMillis();
+        return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
+    }
+
     /** Returns {@code token} as a credential of this scope, which must be that of the client that obtained it. */
-    PodCredential.IssuedToken bindToken(PodCredential.Dpop token) {
-        return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash));
+    PodCredential.IssuedToken bindToken(PodCredential.Dpop token, long expiryMillis) {
+        return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash), expiryMillis);
     }
 
     public boolean isAnonymous() {

@@ -24,6 +24,7 @@ final class RenewingTokenSource {
     private @Nullable CompletableFuture<PodCredential.Dpop> latestRequest;
     private @Nullable CompletableFuture<PodCredential.Dpop> issuedToken;
     private long expiresAtNanos;
+    private long expiresAtMillis;
     private long renewAtNanos;
     private long nextReplacementNanos;
 
@@ -62,9 +63,9 @@ final class RenewingTokenSource {
         return latestRequest;
     }
 
-    /** Returns the end of the latest token's lifetime. */
-    synchronized long getExpiryNanos() {
-        return expiresAtNanos;
+    /** Returns the epoch time at which the latest token's lifetime ends. */
+    synchronized long getExpiryMillis() {
+        return expiresAtMillis;
     }
 
     private CompletableFuture<PodCredential.Dpop> requestToken(long nowNanos) {
@@ -77,6 +78,8 @@ final class RenewingTokenSource {
         if (grant != null) {
             issuedToken = CompletableFuture.completedFuture(grant.token());
             expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();
+            expiresAtMillis =
+                    timeSource.getEpochMillis() + TimeUnit.NANOSECONDS.toMillis(expiresAtNanos - timeSource.getNanos());
             renewAtNanos = requestedAtNanos + grant.lifetimeNanos() / 4 * 3;
         } else if (issuedToken == null || timeSource.getNanos() - renewAtNanos >= 0) {
             renewAtNanos = timeSource.getNanos() + BACKOFF_NANOS;

@@ -3,6 +3,8 @@ package io.ltq.fetch.http;
 import io.ltq.fetch.RouteMonitor.Scope;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,13 @@ final class ConnectionHistory {
 
     private final CopyOnWriteArrayList<String> failedOrigins = new CopyOnWriteArrayList<>();
     private final CopyOnWriteArrayList<String> failedNamedOrigins = new CopyOnWriteArrayList<>();
+    private final Set<String> listedIssuerOrigins = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String connectedOrigin;
+
+    /** Makes {@code origin} count as named. Only the operator's issuers and their key sets have such origins. */
+    void addListedIssuerOrigin(String origin) {
+        listedIssuerOrigins.add(origin);
+    }
 
     /** Records an attempt that failed or was abandoned with {@code error}. An address that the policy blocks is no evidence. */
     void recordFailure(OriginRules rules, Throwable error) {
@@ -27,7 +35,8 @@ final class ConnectionHistory {
         if (failedOrigins.size() < MAX_FAILED_COUNT) {
             failedOrigins.addIfAbsent(rules.origin());
         }
-        if (rules.named() && failedNamedOrigins.size() < MAX_FAILED_NAMED_COUNT) {
+        if ((rules.named() || listedIssuerOrigins.contains(rules.origin()))
+                && failedNamedOrigins.size() < MAX_FAILED_NAMED_COUNT) {
             failedNamedOrigins.addIfAbsent(rules.origin());
         }
     }

@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static io.ltq.fetch.FetchTimes.SURPLUS_IDLE_NANOS;
 import static io.ltq.fetch.FetchTimes.TICK_NANOS;
 
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
@@ -102,6 +103,9 @@ public final class PodHttpClient implements AutoCloseable {
 
     public void submitExchange(Exchange exchange) {
         OriginRules rules = exchange.getRules();
+        if (exchange.getUrl().representation() == Representation.LISTED_ISSUER_METADATA) {
+            resources.connectionHistory.addListedIssuerOrigin(rules.origin());
+        }
         if (exchange.followsFormerOwner() && (heldExchanges.containsKey(rules) || !hasRecentResponse(rules))) {
             heldExchanges
                     .computeIfAbsent(rules, key -> new HeldExchanges(this, key))

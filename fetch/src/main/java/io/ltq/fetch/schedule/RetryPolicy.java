@@ -61,8 +61,9 @@ final class RetryPolicy {
         int status = head.getStatus();
         boolean isChallenge = request.token != null && request.token.acceptChallenge(request.url, sentFields, head);
         boolean isExpired = status < TOO_MANY_REQUESTS && renewals.isResponseToExpiredToken(request.token, head);
+        boolean isTokenIgnored = request.token != null && reportsIgnoredToken(head);
         if (isChallenge
-                || (status == UNAUTHORIZED && request.hasWaiterWithOtherToken())
+                || ((status == UNAUTHORIZED || isTokenIgnored) && request.hasWaiterWithOtherToken())
                 || (isExpired && request.hasOutdatedCredential())) {
             retryAfterRefusal(request, status);
             return true;
@@ -87,8 +88,22 @@ final class RetryPolicy {
         }
         if (isExpired) {
             renewals.holdWaiters(request, requireNonNull(request.token), head);
+        } else if (isTokenIgnored) {
+            failWaiters(
+                    request,
+                    new FetchResult.Missed(
+                            Reason.CREDENTIAL_REJECTED, status, "The server's WWW-Authenticate reports invalid_token"));
         }
-        return isExpired;
+        return isExpired || isTokenIgnored;
+    }
+
+    /** A server that answers as if to an anonymous request may still report the token's defect (RFC 6750, section 3). */
+    private static boolean reportsIgnoredToken(ResponseHead head) {
+        String challenge = head.getField(ResponseHead.Field.WWW_AUTHENTICATE);
+        return challenge != null
+                && head.getStatus() != UNAUTHORIZED
+                && head.getStatus() < TOO_MANY_REQUESTS
+                && challenge.contains("invalid_token");
     }
 
     void handleFailure(PodRequest request, Failure failure, boolean isAuthorized) {

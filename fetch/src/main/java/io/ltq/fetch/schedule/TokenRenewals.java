@@ -62,13 +62,13 @@ final class TokenRenewals {
         return token != null
                 && token.getExpiryMillis() != Long.MAX_VALUE
                 && (clock.getEpochMillis() >= token.getExpiryMillis() || REFUSAL_STATUSES.contains(head.getStatus()))
-                && getPodMillis(head) >= token.getExpiryMillis();
+                && getPodMillis(token, head) >= token.getExpiryMillis();
     }
 
     /** Ends {@code request}, for whose {@code token} and {@code head} {@link #isResponseToExpiredToken} holds. */
     void holdWaiters(PodRequest request, AccessToken token, ResponseHead head) {
         long expiryMillis = Math.max(0, token.getExpiryMillis());
-        long remainingMs = Math.max(0, RENEWAL_TIMEOUT_MS - (getPodMillis(head) - expiryMillis));
+        long remainingMs = Math.max(0, RENEWAL_TIMEOUT_MS - (getPodMillis(token, head) - expiryMillis));
         long deadlineNanos = clock.getNanos() + MILLISECONDS.toNanos(remainingMs);
         FetchResult finalResult = new FetchResult.Missed(
                 Reason.CREDENTIAL_REJECTED,
@@ -98,9 +98,9 @@ final class TokenRenewals {
         });
     }
 
-    /** Returns the latest time that the pod's clock may have shown. */
-    private long getPodMillis(ResponseHead head) {
-        Instant date = head.getTime(ResponseHead.Field.DATE);
+    /** Returns the latest time that the pod's clock may have shown, or this node's time if the expiry is on that clock. */
+    private long getPodMillis(AccessToken token, ResponseHead head) {
+        Instant date = token.statesExpiry() ? head.getTime(ResponseHead.Field.DATE) : null;
         return date == null ? clock.getEpochMillis() : date.toEpochMilli() + DATE_RESOLUTION_MS;
     }
 }

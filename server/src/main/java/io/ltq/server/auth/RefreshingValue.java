@@ -5,7 +5,9 @@ import io.ltq.api.LtqException;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,14 @@ final class RefreshingValue<T> {
                     .whenComplete((downloaded, failure) -> recordDownload(downloaded, failure, nowNanos));
         }
         return download;
+    }
+
+    /** As {@link #refreshValue}, but a value that fails {@code test} comes from a download that began after this call. */
+    synchronized CompletableFuture<T> refreshValueFor(Predicate<T> test, Executor executor) {
+        CompletableFuture<T> earlier = download;
+        return earlier == null || earlier.isDone()
+                ? refreshValue()
+                : earlier.thenComposeAsync(downloaded -> test.test(downloaded) ? earlier : refreshValue(), executor);
     }
 
     private synchronized void recordDownload(@Nullable T downloaded, @Nullable Throwable failure, long startNanos) {

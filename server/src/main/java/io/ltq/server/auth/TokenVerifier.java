@@ -140,7 +140,9 @@ final class TokenVerifier {
                                 .thenApply(named -> named.contains(key.issuer()) || named.contains(key.issuer() + "/")),
                         time));
         return consent.getValue()
-                .thenCompose(isNamed -> isNamed ? CompletableFuture.completedFuture(true) : consent.refreshValue())
+                .thenCompose(isNamed -> isNamed
+                        ? CompletableFuture.completedFuture(true)
+                        : consent.refreshValueFor(Boolean::booleanValue, workers))
                 .thenAccept(isNamed -> {
                     if (!isNamed) {
                         throw createRejection("is from " + claims.issuer() + ", which the profile of " + webId
@@ -216,7 +218,9 @@ final class TokenVerifier {
         return CompletableFuture.supplyAsync(() -> hasValidSignature(token, knownKeys), workers)
                 .thenCompose(isValid -> isValid
                         ? CompletableFuture.completedFuture(knownKeys)
-                        : keys.refreshValue()
+                        : keys.refreshValueFor(
+                                        current -> !current.equals(knownKeys) && hasValidSignature(token, current),
+                                        workers)
                                 .thenApplyAsync(
                                         current -> {
                                             if (current.equals(knownKeys) || !hasValidSignature(token, current)) {
