@@ -12,3 +12,5 @@ claims only the history with which it began, and the log has that history before
 **Cost.** One check for a file at each start.
 
 **Test.** `CoordinatorTest.restartsAllMembersAfterOneCrashedBeforeRecordingItsEpoch`, whose two cases failed without the fix.
+
+**What remains** (by reading). The raised epoch is synced, but the log that was just read may not be. After a power loss directly afterwards, the member can overstate its log to `VotingGuard`. [A review](../leads/fixes-of-fetcher-and-coordinators.md) found that elections stay safe.
