@@ -46,4 +46,5 @@ an earlier call, so a key whose registrars are silent gets 503 up to 2 s later. 
 **Open.** Where the refusals alone saturate the API's loops, as in the slower runs on four cores, `busy` takes seconds, and lookups time out with 503. A warm node's limit is too high
 to take effect, so only the work window protects it; such an overload was not measured.
 
-**Tests.** `StartingQueriesTest`, `CallBatcherTest` and `RemoteRegistrarTest`.
+**Tests.** `StartingQueriesTest`, `CallBatcherTest` and `RemoteRegistrarTest`. The first was seen to fail without the growth and without the rule for other users,
+and the second without the batching and without the removal of expired requests.

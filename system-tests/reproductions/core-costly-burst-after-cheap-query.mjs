@@ -1,12 +1,12 @@
 // Promises B5, P104. The burst of load-costly-join-burst: 100 joins a second for 8 s, each by another user.
 // Trigger: each node has run the same query once before, for a user with little data. With CONTROL=1, it has not.
-// With TRIGGER=slow-pod, it has not either, and the pods answer after 2.5 s.
+// With TRIGGER=slow-pod, it has not either, and the pods answer after 2.5 s. TRIGGER=cheap-query,slow-pod combines both.
 // Passes if the accepted queries take at most 20 times as long as the same join on the idle cluster, at the median.
 import * as h from './harness.mjs';
 import * as load from './load-support.mjs';
 
-const TRIGGER = h.IS_CONTROL ? 'none' : process.env.TRIGGER ?? 'cheap-query';
-const POD_DELAY_MS = TRIGGER === 'slow-pod' ? 2500 : 0;
+const TRIGGERS = h.IS_CONTROL ? [] : (process.env.TRIGGER ?? 'cheap-query').split(',');
+const POD_DELAY_MS = TRIGGERS.includes('slow-pod') ? 2500 : 0;
 const CLIENT_TIMEOUT_MS = 30_000;
 
 await h.runScenario(async () => {
@@ -24,7 +24,7 @@ await h.runScenario(async () => {
   for (const index of load.createRange(9)) idle.push(await runJoin('idle', index));
   if (!idle.every(result => result.end)) throw new Error(`on the idle cluster: ${load.countValues(idle.map(load.describeOutcome))}`);
   const idleMs = load.getQuantile(idle.map(result => result.durationMs), 0.5);
-  if (TRIGGER === 'cheap-query') for (const index of load.createRange(3)) await runJoin('burst', 9000 + index, 'few');
+  if (TRIGGERS.includes('cheap-query')) for (const index of load.createRange(3)) await runJoin('burst', 9000 + index, 'few');
 
   const results = await load.runOpenLoop(100, 8000, index => runJoin('burst', index));
   const accepted = results.filter(result => result.id);

@@ -152,7 +152,7 @@ public final class AdmissionController implements AutoCloseable {
         return policy.isAwaitingEstimate(submission);
     }
 
-    /** Returns twice the time within which a new template has an estimate, unless the node is saturated. */
+    /** Returns twice the time for which the first queries of a new template defer others, unless the node is saturated. */
     public static Duration getEstimateTimeout() {
         return Duration.ofSeconds(2L * QueryTemplate.OBSERVATION_SECONDS);
     }

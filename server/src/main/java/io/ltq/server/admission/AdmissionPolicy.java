@@ -178,9 +178,13 @@ final class AdmissionPolicy {
         templates.asMap().putIfAbsent(submission.templateHash(), template);
     }
 
-    /** Returns whether a query must wait until the running instances of its template have shown their size. */
+    /**
+     * Returns whether a query must wait until the running instances of its template have shown their size. Those that
+     * wait for a slow pod do not count, so a hanging pod limits the template's rate but does not block it.
+     */
     synchronized boolean isAwaitingEstimate(Submission submission) {
-        return getTemplate(submission).countUnobservedQueries() >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
+        QueryTemplate template = getTemplate(submission);
+        return !template.hasSafeEstimate() && countActiveQueries(template) >= UNOBSERVED_QUERIES_PER_CORE * coreCount;
     }
 
     /** Returns why any new query is refused, or null if one might run here or, if {@code mayForward}, at a peer. */
@@ -229,7 +233,6 @@ final class AdmissionPolicy {
         background.takenWork += ticket.isVeryLarge() ? 0 : (double) ticket.getExpectedWork();
         computationSeconds += ticket.expectedCost.computationSeconds() / queryLoopCount;
         addTemplate(submission, ticket.template);
-        ticket.template.recordStartedQuery();
         inFlight.addTicket(ticket);
         return ticket;
     }

@@ -40,7 +40,6 @@ final class QueryTemplate {
     private Cost typicalCost;
     private boolean hasSafeEstimate;
     private boolean isNew = true;
-    private int runningQueryCount;
 
     QueryTemplate(int seedCount, int linkDepth) {
         double work = QueryUsage.OVERHEAD_WORK + seedCount * Math.pow(ASSUMED_LINKS_PER_DOCUMENT, linkDepth);
@@ -88,20 +87,17 @@ final class QueryTemplate {
         return isNew;
     }
 
-    /** Returns the number of running instances while they are only assumed to be small, and 0 otherwise. */
-    int countUnobservedQueries() {
-        return hasSafeEstimate ? 0 : runningQueryCount;
+    /** Returns false while the instances are only assumed to be small. */
+    boolean hasSafeEstimate() {
+        return hasSafeEstimate;
     }
 
-    void recordStartedQuery() {
-        runningQueryCount++;
-    }
-
-    void recordRunningQuery(QueryUsage usage, double unsaturatedSeconds) {
+    /** {@code observedSeconds} is the time since the query's first document in which the node was not saturated. */
+    void recordRunningQuery(QueryUsage usage, double observedSeconds) {
         if (costsByUser.isEmpty()) {
             boolean hasFannedOut = usage.getUrlCount() >= FAN_OUT_URL_COUNT;
             boolean isComputing = usage.computationSeconds() > 0;
-            hasSafeEstimate |= hasFannedOut || isComputing || unsaturatedSeconds >= OBSERVATION_SECONDS;
+            hasSafeEstimate |= hasFannedOut || isComputing || observedSeconds >= OBSERVATION_SECONDS;
             typicalCost = new Cost(
                     (hasFannedOut ? LARGE_COST : typicalCost).work(),
                     (isComputing ? LARGE_COST : typicalCost).computationSeconds());
@@ -110,7 +106,6 @@ final class QueryTemplate {
 
     /** The usage of a query that was {@code truncated} is only a lower bound. */
     void recordStoppedQuery(String user, QueryUsage usage, boolean truncated) {
-        runningQueryCount--;
         hasSafeEstimate |= !truncated || usage.fetchedCount() > 0;
         Cost cost = new Cost(
                 usage.getDoneWork(),

@@ -23,6 +23,9 @@ final class Ticket {
     /** The value of {@link #unsaturatedSeconds} when the query last computed, or 0. */
     private double lastComputationTimeSeconds;
 
+    /** The value of {@link #unsaturatedSeconds} at the first document. The wait for it is no evidence of a low cost. */
+    private double observationStartSeconds;
+
     Ticket(Submission submission, QueryTemplate template) {
         this.submission = submission;
         this.template = template;
@@ -31,8 +34,11 @@ final class Ticket {
     }
 
     void recordUsage(QueryUsage newUsage) {
+        if (usage.fetchedCount() == 0) {
+            observationStartSeconds = unsaturatedSeconds;
+        }
         usage = newUsage;
-        template.recordRunningQuery(usage, unsaturatedSeconds);
+        template.recordRunningQuery(usage, unsaturatedSeconds - observationStartSeconds);
         expectedWork = Math.max(predictWork(), usage.getKnownWork());
     }
 

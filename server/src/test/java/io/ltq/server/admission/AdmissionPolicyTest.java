@@ -138,6 +138,27 @@ class AdmissionPolicyTest {
     }
 
     @Test
+    void admitsOneQueryPerCoreEveryTwoSecondsWhileNoPodResponds() {
+        List<Ticket> running = new ArrayList<>();
+
+        runBurst(running, 90, new QueryUsage(0, 1, 0, 0));
+
+        assertThat(running).as("the queries of two cores in 9 s").hasSize(10);
+    }
+
+    @Test
+    void observesNewTemplateFromItsFirstDocument() {
+        List<Ticket> running = new ArrayList<>();
+        runBurst(running, 25, new QueryUsage(0, 1, 0, 0));
+
+        runBurst(running, 19, new QueryUsage(1, 1, 0, 0));
+        assertThat(running).hasSize(6);
+
+        runBurst(running, 4, new QueryUsage(1, 1, 0, 0));
+        assertThat(running).hasSizeGreaterThan(20);
+    }
+
+    @Test
     void admitsComputationOfUnknownCostBesideQueriesThatWaitForPods() {
         for (String user : List.of("alice", "bob")) {
             policy.recordUsage(tryAdmitQuery(user), new QueryUsage(1, 1, 0, 0.02));
@@ -470,6 +491,20 @@ class AdmissionPolicyTest {
         return IntStream.range(0, 1000)
                 .filter(index -> tryAdmitQuery(submissions.apply(index)) != null)
                 .count();
+    }
+
+    /** Offers 10 queries in each of {@code sampleCount} intervals, and reports {@code usage} for all that run. */
+    private void runBurst(List<Ticket> running, int sampleCount, QueryUsage usage) {
+        for (int step = 0; step < sampleCount; step++) {
+            for (int index = 0; index < 10; index++) {
+                Submission submission = createSubmission("user-" + running.size());
+                if (!policy.isAwaitingEstimate(submission) && hasRoom(submission)) {
+                    running.add(policy.admitQuery(submission));
+                }
+            }
+            running.forEach(ticket -> policy.recordUsage(ticket, usage));
+            recordSample(0.1, 0, 0);
+        }
     }
 
     private void runHomepage() {
