@@ -38,3 +38,4 @@
 
 Until the handover, the node's pods are listed as failed. Each named server that is down delays it by about 10 to 15 s. At most half of the nodes
 hand over, so that no server can drain the cluster. A node keeps its pods if the server that refuses it is not named, or refuses it with an HTTP status.
+`faults-unrouted-majority-keeps-pods` shows the limit of half, and `faults-unnamed-servers-refuse-node` the servers that are not named.

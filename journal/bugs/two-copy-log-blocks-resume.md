@@ -19,6 +19,6 @@
 so BookKeeper replaces that bookie. Unlike the second option above, this leaves a writer's appends alone, and a recovery that finds no spare is just repeated.
 `LedgerRecovery` needs classes that BookKeeper does not export, so an upgrade of that library must check it.
 
-**What remains** (by reading). Before the move, a running query's appends wait 10 s if the other holder hangs.
+**What remains.** Before the move, a running query's appends wait 10 s if the other holder hangs: `faults-two-copy-log-stalls-rows`.
 
 **Tests.** `LogMoveTest.addsThirdCopySoonAfterItsNodeHasReturned`, `TakeoverTest.recoversTwoCopyLedgerWithoutWritingToRemovedNode`.

@@ -2,36 +2,14 @@
 // Trigger: queries are accepted while one of three nodes is down. Their executor hangs as soon as that node has joined again.
 // CONTROL=1 submits the queries after the node has returned.
 import * as h from './harness.mjs';
-import { startQuery } from './faults-support.mjs';
-import { createDeployment, getClusterStatus, getOriginOptions, logStep, retryUnavailable, startChainPod } from './operator-support.mjs';
+import { startTwoCopyQueries } from './faults-support.mjs';
+import { logStep, retryUnavailable } from './operator-support.mjs';
 
 const MAX_RESUME_DELAY_MS = 8000;
 
 await h.runScenario(async () => {
   const chain = {};
-  const createRequest = await startChainPod(chain);
-  const deployment = createDeployment({ nodeOptions: getOriginOptions() });
-  await deployment.startCoordinators();
-  const [executor, other] = await deployment.startNodes(2);
-  // Logs move one at a time, so some of these are certain to have two copies at the pause.
-  async function submitQueries() {
-    const started = [];
-    for (const pod of ['a', 'b', 'c', 'd']) {
-      started.push(await startQuery(executor, createRequest(pod)));
-      // A cold node refuses a burst.
-      await h.sleep(1000);
-    }
-    return started;
-  }
-
-  let queries = h.IS_CONTROL ? null : await submitQueries();
-  const joining = deployment.startNode(2);
-  if (h.IS_CONTROL) {
-    await deployment.waitUntilSafeToStop(executor);
-    await h.sleep(3000);
-    queries = await submitQueries();
-  }
-  await h.waitUntil(async () => (await getClusterStatus(other))?.nodes.length === 3, 60_000, `${joining.id} to join`);
+  const { executor, other, queries } = await startTwoCopyQueries(chain);
   process.kill(executor.pid, 'SIGSTOP');
   const pausedAtMs = performance.now();
   chain.isFinished = true;

@@ -2,32 +2,19 @@
 // Trigger: one node's idle connections occupy all workers of a plain HTTP/1.1 server, and another node then requests a document.
 // The control turns Apache's keep-alive off, so that no connection is idle. Needs the program apache2.
 import * as h from './harness.mjs';
-import { createRange, createSmallQuery, startApache } from './load-support.mjs';
+import { createRange, createSmallQuery, findPodsOfDistinctNodes, startApache } from './load-support.mjs';
 
 // The pod limit must let one burst of a single pod open WORKER_COUNT connections.
 const WORKER_COUNT = 4;
 const RESPONSE_DELAY_MS = 300;
 const ROUND_COUNT = 2;
-const MAX_POD_COUNT = 30;
-
-const getSentCount = async node => Number(/^ltq_fetch_requests_sent_total\S* (\S+)/m.exec((await h.callApi(`${node.url}/metrics`)).text)[1]);
-
-/** Returns the URLs of two pods of `origin` whose requests are sent by different nodes. */
-async function findPodsOfTwoNodes(nodes, origin) {
-  for (const podIndex of createRange(MAX_POD_COUNT)) {
-    await h.runQuery(nodes[0], createSmallQuery(`${origin}/pod${podIndex}/card`));
-    const sentCounts = await Promise.all(nodes.map(getSentCount));
-    if (podIndex > 0 && sentCounts.filter(sentCount => sentCount > 0).length > 1) return [`${origin}/pod0/`, `${origin}/pod${podIndex}/`];
-  }
-  throw new Error(`one node owns all ${MAX_POD_COUNT} pods`);
-}
 
 await h.runScenario(async () => {
   const [origin, backendOrigin] = [1, 2].map(h.getPodOrigin);
   const backend = await h.startServer(backendOrigin, (request, response) => setTimeout(() => h.sendTurtle(response, '<#me> <urn:x:name> "Alice" .'), RESPONSE_DELAY_MS));
   await startApache(origin, backendOrigin, { workerCount: WORKER_COUNT, hasKeepAlive: !h.IS_CONTROL });
   const { nodes } = await h.startCluster();
-  const [firstPod, secondPod] = await findPodsOfTwoNodes(nodes, origin);
+  const [firstPod, secondPod] = await findPodsOfDistinctNodes(nodes, origin, 2);
   const violations = [];
   for (const roundIndex of createRange(ROUND_COUNT)) {
     await h.sleep(7000); // Apache closes an idle connection after 5 s.
