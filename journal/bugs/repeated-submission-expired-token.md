@@ -9,7 +9,7 @@
 **Failed attempt.** Repeating the first token while it stated an expiry that had not passed. That also sent a token which its renewal had revoked, even after `busy`.
 
 **Fix.** A submission with a key separates the roles as a resume does: `Ltq-Pod-Credential` names the owner, and `podCredential` reads the pods. Both clients always send the current credential, and
-add the first one if it differs and is not another user's.
+add the first one if it differs and is not another user's. That caused [a regression](unsent-token-owns-query.md).
 
 **Cost.** Such a repetition has the earlier credential in a header, also where a sign-in makes it unnecessary, since the client cannot know that.
 

@@ -13,6 +13,7 @@ const MAX_BACKOFF_MS = 2000;
 const OUTAGE_PER_BACKOFF = 4;
 const DEFAULT_RETRY_AFTER_MS = 1000;
 const MAX_BUSY_BACKOFF_MS = 8000;
+const OWNER_HEADER_NAME = "Ltq-Pod-Credential";
 
 export interface ApiRequest {
   method: "GET" | "POST" | "DELETE";
@@ -64,14 +65,26 @@ export class RetryingCall {
    * but a cluster without an issuer ignores tokens, so `query_not_found` is answered with the query's credential.
    */
   async *sendRequest(request: ApiRequest): AsyncGenerator<string, void> {
-    try {
-      yield* this.#sendHttpRequest(request);
-    } catch (error) {
-      const isNotFound = error instanceof LtqError && error.code === "query_not_found";
-      if (!isNotFound || !request.queryId || this.#owner) throw error;
-      this.#owner = this.#owners.findCredential(request.queryId) ?? (await this.getPodCredential());
-      if (!this.#owner) throw error;
-      yield* this.#sendHttpRequest(request);
+    let hasTriedCurrent = false;
+    for (;;) {
+      try {
+        return yield* this.#sendHttpRequest(request);
+      } catch (error) {
+        if (!request.queryId || !(error instanceof LtqError)) throw error;
+        const isNotFound = error.code === "query_not_found";
+        const known = this.#owners.findCredential(request.queryId);
+        // A node that cannot verify a renewed token asks for the header with `unavailable`.
+        if (known && !this.#owner && (isNotFound || error.message.includes(OWNER_HEADER_NAME))) {
+          this.#owner = known;
+          continue;
+        }
+        // If this client has only resumed the query, `known` may have expired. A resume has its successor in the body.
+        if (!isNotFound || hasTriedCurrent || (this.#owner && request.body)) throw error;
+        hasTriedCurrent = true;
+        const current = await this.getPodCredential();
+        if (!current || JSON.stringify(current) === JSON.stringify(this.#owner)) throw error;
+        this.#owner = current;
+      }
     }
   }
 
@@ -157,7 +170,7 @@ export class RetryingCall {
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
     if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
     const owner = request.owner ?? this.#owner;
-    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
+    if (owner) headers.set(OWNER_HEADER_NAME, formatAsciiJson(owner));
     if (!token) return headers;
     // The error of Headers.set would contain the token.
     if (!/^[ -~]+$/.test(token)) {

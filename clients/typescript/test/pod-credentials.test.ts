@@ -170,6 +170,42 @@ test("finds its own query on a cluster that ignores tokens", async (context) => 
   await assert.rejects(otherClient.getRows("q1"), { code: "query_not_found" });
 });
 
+test("tries the current credential once if that of a resume no longer finds the query", async (context) => {
+  const requireCurrent = (response: ServerResponse) =>
+    response.req.headers["ltq-pod-credential"] === JSON.stringify(createCredential("current"))
+      ? respondWith({ id: "q1" })(response)
+      : respondWithProblem(404, "query_not_found")(response);
+  const node = await startMockNode(context, respondWith(ACCEPTED, ROW, END), requireCurrent);
+  let getToken = () => "expired";
+  const client = new LtqClient({ servers: [node.url], getPodCredential: () => createCredential(getToken()) });
+  await client.resumeQuery("q1").collectResult();
+
+  getToken = () => "current";
+  assert.equal((await client.getStatus("q1")).id, "q1");
+  getToken = () => `other-${node.requests.length}`;
+  await assert.rejects(client.getStatus("q1"), { code: "query_not_found" });
+  assert.equal(node.requests.length, 5);
+});
+
+test("sends the first credential through a custom fetch if a 503 asks for it", async (context) => {
+  const requireFirst = (response: ServerResponse) =>
+    response.req.headers["ltq-pod-credential"] === JSON.stringify(createCredential("token-0"))
+      ? respondWith(ACCEPTED, ROW, END)(response)
+      : response
+          .writeHead(503, { "Content-Type": "application/problem+json" })
+          .end(JSON.stringify({ code: "unavailable", detail: "send the first credential in Ltq-Pod-Credential" }));
+  const node = await startMockNode(context, respondWith(ACCEPTED, ROW, END), requireFirst);
+  const client = new LtqClient({
+    servers: [node.url],
+    getPodCredential: () => createCredential(`token-${node.requests.length}`),
+    fetch: (url, init) => fetch(url, init),
+    retryTimeoutMs: 0,
+  });
+  await client.streamQuery(REQUEST).collectResult();
+
+  assert.equal((await client.resumeQuery("q1").collectResult()).status, "complete");
+});
+
 test("sends the credential of its own query in a header only if it has no other identity", async (context) => {
   const podCredential: PodCredential = { type: "client_credentials", issuer: "i", clientId: "é€", clientSecret: "s" };
   const signedFetch: typeof fetch = (url, init) => fetch(url, init);

@@ -463,6 +463,7 @@ var MAX_BACKOFF_MS = 2e3;
 var OUTAGE_PER_BACKOFF = 4;
 var DEFAULT_RETRY_AFTER_MS = 1e3;
 var MAX_BUSY_BACKOFF_MS = 8e3;
+var OWNER_HEADER_NAME = "Ltq-Pod-Credential";
 var RetryingCall = class _RetryingCall {
   #config;
   #selector;
@@ -495,14 +496,24 @@ var RetryingCall = class _RetryingCall {
    * but a cluster without an issuer ignores tokens, so `query_not_found` is answered with the query's credential.
    */
   async *sendRequest(request) {
-    try {
-      yield* this.#sendHttpRequest(request);
-    } catch (error) {
-      const isNotFound = error instanceof LtqError && error.code === "query_not_found";
-      if (!isNotFound || !request.queryId || this.#owner) throw error;
-      this.#owner = this.#owners.findCredential(request.queryId) ?? await this.getPodCredential();
-      if (!this.#owner) throw error;
-      yield* this.#sendHttpRequest(request);
+    let hasTriedCurrent = false;
+    for (; ; ) {
+      try {
+        return yield* this.#sendHttpRequest(request);
+      } catch (error) {
+        if (!request.queryId || !(error instanceof LtqError)) throw error;
+        const isNotFound = error.code === "query_not_found";
+        const known = this.#owners.findCredential(request.queryId);
+        if (known && !this.#owner && (isNotFound || error.message.includes(OWNER_HEADER_NAME))) {
+          this.#owner = known;
+          continue;
+        }
+        if (!isNotFound || hasTriedCurrent || this.#owner && request.body) throw error;
+        hasTriedCurrent = true;
+        const current = await this.getPodCredential();
+        if (!current || JSON.stringify(current) === JSON.stringify(this.#owner)) throw error;
+        this.#owner = current;
+      }
     }
   }
   async *#sendHttpRequest(request) {
@@ -579,7 +590,7 @@ var RetryingCall = class _RetryingCall {
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
     if (request.queryId && !token && !this.#config.fetch) this.#owner ??= this.#owners.findCredential(request.queryId);
     const owner = request.owner ?? this.#owner;
-    if (owner) headers.set("Ltq-Pod-Credential", formatAsciiJson(owner));
+    if (owner) headers.set(OWNER_HEADER_NAME, formatAsciiJson(owner));
     if (!token) return headers;
     if (!/^[ -~]+$/.test(token)) {
       throw new LtqError("invalid_token", "the token must consist of printable ASCII characters");

@@ -108,6 +108,27 @@ class DpopRenewalTest {
                 .isEqualTo(path);
     }
 
+    @ParameterizedTest(name = "isInterrupted={0}")
+    @ValueSource(booleans = {false, true})
+    void acceptsAValidRenewalInEitherTheHeaderOrTheBody(boolean isInterrupted) {
+        PodCredential expired =
+                createCredential(cluster.issuer, claims -> claims.expirationTime(Date.from(Instant.EPOCH)));
+        String path = executorClient.startHeldQuery(first).path();
+        if (isInterrupted) {
+            cluster.members.remove(executor.member());
+        }
+
+        awaitAvailable(() -> resumeQuery(path, forged, PodCredential.HEADER_NAME, formatJson(expired)))
+                .assertProblem(ErrorCode.QUERY_NOT_FOUND, "podCredential");
+        cluster.pods.releaseHeldDocument();
+        assertThat(awaitAvailable(() -> resumeQuery(path, renewed, PodCredential.HEADER_NAME, formatJson(expired)))
+                        .getEvents("row"))
+                .hasSize(4);
+        assertThat(awaitAvailable(() -> resumeQuery(path, expired, PodCredential.HEADER_NAME, formatJson(renewed)))
+                        .getEvents("row"))
+                .hasSize(4);
+    }
+
     private PodCredential createCredential(FakeIssuer signer, Consumer<JWTClaimsSet.Builder> customizer) {
         return new PodCredential.Dpop(
                 signer.signClaims(claims -> customizer.accept(

@@ -153,6 +153,58 @@ class QueryCredentialTest {
         assertThat(path).isEqualTo(hasFirstAttemptArrived ? earlierPath : firstAttempt.get());
     }
 
+    @Test
+    void bindsANewQueryAndItsKeyToBothCredentialsOfItsSubmission() {
+        ApiClient client = executor.client().withToken(null);
+        String path = client.runQuery(
+                        selectValues("3").setPodCredential(SECOND),
+                        "Idempotency-Key",
+                        "key",
+                        PodCredential.HEADER_NAME,
+                        formatJson(FIRST))
+                .getHeader("Location");
+
+        for (PodCredential credential : List.of(FIRST, SECOND, new PodCredential.Bearer("other"))) {
+            boolean isOwner = credential.equals(FIRST) || credential.equals(SECOND);
+            assertThat(client.get(path, PodCredential.HEADER_NAME, formatJson(credential))
+                            .status())
+                    .isEqualTo(isOwner ? 200 : 404);
+            assertThat(client.runQuery(selectValues("3").setPodCredential(credential), "Idempotency-Key", "key")
+                            .getHeader("Location")
+                            .equals(path))
+                    .isEqualTo(isOwner);
+        }
+    }
+
+    @Test
+    void repeatsAKeyThatIsBoundToTheCredentialInTheBody() {
+        ApiClient client = executor.client().withToken(null);
+        String path = client.runQuery(selectValues("3").setPodCredential(SECOND), "Idempotency-Key", "key")
+                .getHeader("Location");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(client.runQuery(
+                                    selectValues("3").setPodCredential(SECOND),
+                                    "Idempotency-Key",
+                                    "key",
+                                    PodCredential.HEADER_NAME,
+                                    formatJson(FIRST))
+                            .getHeader("Location"))
+                    .isEqualTo(path);
+        }
+        client.get(path, PodCredential.HEADER_NAME, formatJson(FIRST))
+                .assertProblem(ErrorCode.QUERY_NOT_FOUND, "podCredential");
+    }
+
+    @Test
+    void findsNoCredentialInTheNameOfASignedInUser() {
+        String owner = Identity.ANONYMOUS.bindTo(FIRST).owner();
+
+        QueryHeader header = new QueryHeader(owner, selectValues("3").build(), true, null, 0, "");
+
+        assertThat(header.isOwnedBy("https://id.invalid bob," + owner)).isFalse();
+    }
+
     @ParameterizedTest(name = "isTakenOver={0}")
     @ValueSource(booleans = {false, true})
     void refusesARenewalWithTheTokenOfAnotherUser(boolean isTakenOver) {

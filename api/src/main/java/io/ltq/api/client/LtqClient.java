@@ -13,6 +13,7 @@ import io.ltq.api.RowPage;
 import io.ltq.api.TokenClaims;
 import io.ltq.api.client.RetryingTransport.Call;
 import io.ltq.api.client.RetryingTransport.CallKind;
+import io.ltq.api.client.RetryingTransport.OwnerHeader;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -176,26 +178,34 @@ public final class LtqClient {
 
     /**
      * Sends a call about the query {@code id}. A token normally names its owner, but a cluster without an issuer ignores
-     * tokens, so a signed-in client that gets {@code query_not_found} repeats the call with the query's credential.
+     * tokens, so a signed-in client that gets {@code query_not_found} repeats the call with the query's credential. If this
+     * client has only resumed the query, that may be a renewed token which has expired since, so the session's comes last.
      */
     private <T> T sendOwnerCall(
-            String id, Function<@Nullable PodCredential, Call> calls, RetryingTransport.ResponseReader<T> reader) {
-        PodCredential credential = ownerCredentials.findCredential(id);
-        if (!signIn.equals(ANONYMOUS) && !ownerCredentials.isFixed()) {
+            String id, Function<OwnerHeader, Call> calls, RetryingTransport.ResponseReader<T> reader) {
+        PodCredential known = ownerCredentials.findCredential(id);
+        if (signIn.equals(ANONYMOUS) || ownerCredentials.isFixed()) {
+            return transport.sendCall(() -> calls.apply(new OwnerHeader(known, true)), observer, reader);
+        }
+        Iterator<Supplier<@Nullable PodCredential>> alternatives = List.<Supplier<@Nullable PodCredential>>of(
+                        () -> known, signIn::getPodCredential)
+                .iterator();
+        OwnerHeader owner = new OwnerHeader(known, false);
+        while (true) {
+            OwnerHeader sent = owner;
             try {
-                return transport.sendCall(() -> calls.apply(null), observer, reader);
+                return transport.sendCall(() -> calls.apply(sent), observer, reader);
             } catch (LtqException failure) {
-                if (failure.getCode() != ErrorCode.QUERY_NOT_FOUND) {
-                    throw failure;
-                }
-                credential = credential != null ? credential : signIn.getPodCredential();
-                if (credential == null) {
-                    throw failure;
-                }
+                do {
+                    if (failure.getCode() != ErrorCode.QUERY_NOT_FOUND || !alternatives.hasNext()) {
+                        throw failure;
+                    }
+                    owner = new OwnerHeader(alternatives.next().get(), true);
+                } while (owner.credential() == null
+                        || owner.equals(sent)
+                        || TokenClaims.haveDifferentUsers(known, owner.credential()));
             }
         }
-        PodCredential owner = credential;
-        return transport.sendCall(() -> calls.apply(owner), observer, reader);
     }
 
     private static String formatQueryPath(String id) {
@@ -256,11 +266,7 @@ public final class LtqClient {
         }
 
         private Call createResume(
-                String id,
-                int offset,
-                @Nullable PodCredential credential,
-                @Nullable PodCredential owner,
-                CallKind kind) {
+                String id, int offset, @Nullable PodCredential credential, OwnerHeader owner, CallKind kind) {
             return new Call(
                     credential == null ? "GET" : "POST",
                     formatQueryPath(id) + "/results?offset=" + offset,
@@ -280,7 +286,14 @@ public final class LtqClient {
             }
             PodCredential owner = Objects.equals(firstCredential, sentCredential) ? null : firstCredential;
             QueryRequest body = request.withCredential(sentCredential);
-            return new Call("POST", QUERIES_PATH, body, signIn, owner, idempotencyKey, CallKind.SUBMISSION);
+            return new Call(
+                    "POST",
+                    QUERIES_PATH,
+                    body,
+                    signIn,
+                    new OwnerHeader(owner, true),
+                    idempotencyKey,
+                    CallKind.SUBMISSION);
         }
 
         private @Nullable PodCredential findCredential() {

@@ -32,9 +32,12 @@ final class RetryingTransport {
             String target,
             @Nullable Object body,
             SignIn signIn,
-            @Nullable PodCredential ownerCredential,
+            OwnerHeader ownerHeader,
             @Nullable String idempotencyKey,
             CallKind kind) {}
+
+    /** The value of {@link PodCredential#HEADER_NAME}. Unless it is required, a request that signs in omits it. */
+    record OwnerHeader(@Nullable PodCredential credential, boolean isRequired) {}
 
     /** Selects the timeouts of a call. */
     enum CallKind {
@@ -180,8 +183,8 @@ final class RetryingTransport {
         HttpRequest.Builder builder = HttpRequest.newBuilder(url)
                 .timeout(responseTimeout)
                 .header("Accept", call.kind() == CallKind.JSON ? "application/json" : "application/x-ndjson");
-        for (Map.Entry<String, String> header :
-                call.signIn().createHeaders(call.method(), url).entrySet()) {
+        Map<String, String> signInHeaders = call.signIn().createHeaders(call.method(), url);
+        for (Map.Entry<String, String> header : signInHeaders.entrySet()) {
             try {
                 builder.header(header.getKey(), header.getValue());
             } catch (IllegalArgumentException exception) {
@@ -193,13 +196,14 @@ final class RetryingTransport {
         if (call.idempotencyKey() != null) {
             builder.header("Idempotency-Key", call.idempotencyKey());
         }
-        if (call.ownerCredential() != null) {
+        OwnerHeader owner = call.ownerHeader();
+        if (owner.credential() != null && (owner.isRequired() || signInHeaders.isEmpty())) {
             builder.header(
                     PodCredential.HEADER_NAME,
                     Json.MAPPER
                             .writer()
                             .with(JsonWriteFeature.ESCAPE_NON_ASCII)
-                            .writeValueAsString(call.ownerCredential()));
+                            .writeValueAsString(owner.credential()));
         }
         if (call.body() == null) {
             return builder.method(call.method(), BodyPublishers.noBody()).build();

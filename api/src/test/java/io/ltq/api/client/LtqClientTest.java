@@ -141,6 +141,33 @@ class LtqClientTest {
     }
 
     @Test
+    void sendsTheQuerysCredentialAtOnceIfTheSessionHasNoHeaders() {
+        replies.addAll(List.of(new Reply(201, ACCEPTED + END, false), new Reply(200, ACCEPTED + END, false)));
+        LtqClient client = createSessionClient(Map.of(), () -> "token-" + requests.size());
+        client.submitQuery(QUERY).close();
+
+        client.resumeQuery("q1", 0).close();
+
+        assertThat(ownerHeaders.get(1)).contains("token-0");
+    }
+
+    @Test
+    void triesTheCurrentCredentialIfThatOfAResumeNoLongerFindsTheQuery() {
+        replies.addAll(List.of(
+                new Reply(200, ACCEPTED + END, false),
+                createProblem(ErrorCode.QUERY_NOT_FOUND),
+                createProblem(ErrorCode.QUERY_NOT_FOUND),
+                new Reply(200, "{}", false)));
+        LtqClient client = createSignedInClient(() -> requests.isEmpty() ? "expired" : "current");
+        client.resumeQuery("q1", 0).close();
+
+        client.cancelQuery("q1");
+
+        assertThat(ownerHeaders.get(2)).contains("expired");
+        assertThat(ownerHeaders.get(3)).contains("current");
+    }
+
+    @Test
     void stopsResumingOnceClosed() {
         replies.add(new Reply(201, ACCEPTED, false));
         Stream.generate(() -> createProblem(ErrorCode.UNAVAILABLE)).limit(1_000).forEach(replies::add);
@@ -393,10 +420,14 @@ class LtqClientTest {
     }
 
     private LtqClient createSignedInClient(Supplier<String> podTokens) {
+        return createSessionClient(Map.of("Authorization", "Bearer token"), podTokens);
+    }
+
+    private LtqClient createSessionClient(Map<String, String> headers, Supplier<String> podTokens) {
         return builder.setSignIn(new SignIn() {
                     @Override
                     public Map<String, String> createHeaders(String method, URI url) {
-                        return Map.of();
+                        return headers;
                     }
 
                     @Override

@@ -23,6 +23,12 @@ public record QueryHeader(
         QueryEvent.Accepted accepted,
         long acceptedAtMillis,
         String planDescription) {
+    /** Starts each owner that is the hash of a pod credential. */
+    public static final String CREDENTIAL_PREFIX = "credential ";
+
+    /** Separates such owners if a call has brought several credentials. */
+    public static final String OWNER_SEPARATOR = ",";
+
     public QueryHeader {
         request = request.withoutCredential();
     }
@@ -30,16 +36,23 @@ public record QueryHeader(
     /**
      * Format 1 logged no owner for a {@code podCredential}, and the id alone granted access to such a query. The owner of a
      * DPoP credential has the hashes of its key, user and token. Version 0.2.0 logged only the first, and a caller whose
-     * token is verified omits the last.
+     * token is verified omits the last. If either side has several credentials, one match suffices.
      */
     public boolean isOwnedBy(@Nullable String owner) {
         if (user == null) {
             return owner == null || hasPodCredential;
         }
-        return user.equals(owner)
-                || (user.startsWith("credential ")
-                        && owner != null
-                        && (owner.startsWith(user + " ") || user.startsWith(owner + " ")));
+        if (owner == null || !owner.startsWith(CREDENTIAL_PREFIX) || !user.startsWith(CREDENTIAL_PREFIX)) {
+            return user.equals(owner);
+        }
+        for (String logged : user.split(OWNER_SEPARATOR, -1)) {
+            for (String claimed : owner.split(OWNER_SEPARATOR, -1)) {
+                if (claimed.equals(logged) || claimed.startsWith(logged + " ") || logged.startsWith(claimed + " ")) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Counts the characters of the parts whose size the user controls. */

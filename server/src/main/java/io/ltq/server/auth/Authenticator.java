@@ -87,7 +87,7 @@ public final class Authenticator {
      */
     public CompletableFuture<Identity> verifyRenewal(Identity.Renewal renewal) {
         return tokens.verifyPodToken(renewal.credential().token(), getTrustedIssuers())
-                .thenApply(claims -> new Identity(null, null, renewal.owner(), null));
+                .thenApply(claims -> Identity.ofCredentialOwner(renewal.owner()));
     }
 
     /** The future fails with {@code invalid_token} or {@code forbidden} unless the sender is an operator. */

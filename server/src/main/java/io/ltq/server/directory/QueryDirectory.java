@@ -11,6 +11,7 @@ import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.record.RecordReader;
 import io.ltq.engine.spi.KeyedSequencer;
 import io.ltq.server.auth.Identity;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +136,7 @@ public final class QueryDirectory {
     private void renewRetention(Lookup lookup) {
         // A renewed DPoP token is verified only after the log has been read, which may be what was refused.
         RetentionRequest renewal =
-                new RetentionRequest(lookup.queryId(), lookup.identity().getKeyOwner());
+                new RetentionRequest(lookup.queryId(), lookup.identity().getUnverifiedOwner());
         if (pendingRenewals.add(renewal)) {
             cluster.logStore()
                     .renewRetention(
@@ -220,10 +221,10 @@ public final class QueryDirectory {
 
     private static void requireOwner(QueryHandle query, Identity identity) {
         if (!query.isOwnedBy(identity.owner())) {
-            Identity.Renewal renewal = identity.renewal();
-            throw renewal != null && query.isOwnedBy(renewal.owner())
-                    ? new UnverifiedRenewalException()
-                    : createNotFound();
+            List<Identity.Renewal> renewals = identity.renewals().stream()
+                    .filter(renewal -> query.isOwnedBy(renewal.owner()))
+                    .toList();
+            throw renewals.isEmpty() ? createNotFound() : new UnverifiedRenewalException(renewals);
         }
     }
 

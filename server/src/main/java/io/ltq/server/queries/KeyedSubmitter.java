@@ -13,7 +13,9 @@ import io.ltq.server.idempotency.IdempotencyKey;
 import io.ltq.server.idempotency.KeyRegistry;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,7 +61,10 @@ final class KeyedSubmitter {
         private final Identity owner;
         private final QueryRequest request;
         private final Function<QueryHandle, Future<Void>> responder;
-        private final IdempotencyKey key;
+
+        /** One for each credential of the call, since a later repetition may bring either. */
+        private final List<IdempotencyKey> ownerKeys;
+
         private final String user;
 
         /** The bound queries that have expired or never started, this call's own attempts included. */
@@ -71,8 +76,12 @@ final class KeyedSubmitter {
             this.request = request;
             this.responder = responder;
             user = Objects.requireNonNullElseGet(owner.user(), call::getClientAddress);
-            key = IdempotencyKey.parseKey(
-                    call.getRequest().headers().getAll(IdempotencyKey.HEADER), owner.getKeyOwner());
+            List<String> values = call.getRequest().headers().getAll(IdempotencyKey.HEADER);
+            ownerKeys = owner.keyOwners().isEmpty()
+                    ? List.of(IdempotencyKey.parseKey(values, null))
+                    : owner.keyOwners().stream()
+                            .map(keyOwner -> IdempotencyKey.parseKey(values, keyOwner))
+                            .toList();
         }
 
         Future<Void> submitQuery() {
@@ -84,17 +93,32 @@ final class KeyedSubmitter {
         }
 
         private CompletableFuture<Void> reserveId(String queryId) {
-            return keys.bindKey(key, user, queryId, Duration.ofMillis(request.timeoutMs()), staleIds)
-                    .thenAccept(boundId -> {
-                        if (!boundId.equals(queryId)) {
-                            throw new KeyBoundException(boundId);
-                        }
-                    })
-                    .whenComplete((unused, failure) -> {
-                        if (failure != null) {
-                            staleIds.add(queryId);
-                        }
-                    });
+            Duration timeout = Duration.ofMillis(request.timeoutMs());
+            CompletableFuture<Void> reservation = CompletableFuture.completedFuture(null);
+            for (IdempotencyKey key : ownerKeys) {
+                reservation = reservation
+                        .thenCompose(unused -> keys.bindKey(key, user, queryId, timeout, staleIds))
+                        .thenAccept(boundId -> {
+                            if (!boundId.equals(queryId)) {
+                                throw new KeyBoundException(boundId);
+                            }
+                        });
+            }
+            return reservation.whenComplete((unused, failure) -> {
+                if (failure != null) {
+                    staleIds.add(queryId);
+                }
+            });
+        }
+
+        private CompletableFuture<Optional<String>> findQueryId() {
+            CompletableFuture<Optional<String>> search = CompletableFuture.completedFuture(Optional.empty());
+            for (IdempotencyKey key : ownerKeys) {
+                search = search.thenCompose(queryId -> queryId.isPresent()
+                        ? CompletableFuture.completedFuture(queryId)
+                        : keys.findQueryId(key, staleIds));
+            }
+            return search;
         }
 
         /** A repetition is a resume, and so needs neither capacity nor a ready node. A key that may be one gets {@code unavailable}. */
@@ -106,7 +130,7 @@ final class KeyedSubmitter {
             if (!isUnready && !Failures.hasCode(failure, ErrorCode.BUSY)) {
                 return Future.failedFuture(failure);
             }
-            return call.adaptFuture(keys.findQueryId(key, staleIds))
+            return call.adaptFuture(findQueryId())
                     .compose(queryId -> queryId.map(this::replayQuery).orElseGet(() -> Future.failedFuture(failure)));
         }
 

@@ -178,7 +178,7 @@ public final class QueryEndpoints {
                 call, call.getPathParameter("id"), bindIdentity(identity, call, renewal), intent, responder);
     }
 
-    /** The header wins, so that a resume or a repeated submission can replace the credential to which the query belongs. */
+    /** The header lets a resume or a repeated submission replace the credential to which the query belongs. */
     private static Identity bindIdentity(Identity identity, ApiCall call, @Nullable PodCredential renewal) {
         String header = call.getRequest().getHeader(PodCredential.HEADER_NAME);
         PodCredential owner = header == null ? null : JsonBodies.decodeObject(header, PodCredential.class);
@@ -187,7 +187,7 @@ public final class QueryEndpoints {
                     ErrorCode.INVALID_REQUEST,
                     "podCredential belongs to another user than the credential in " + PodCredential.HEADER_NAME);
         }
-        return identity.bindTo(owner).bindTo(renewal);
+        return identity.bindTo(owner, renewal);
     }
 
     private Future<Identity> authenticateUser(ApiCall call) {

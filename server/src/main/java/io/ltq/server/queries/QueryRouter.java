@@ -16,7 +16,6 @@ import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.Future;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -54,8 +53,8 @@ public final class QueryRouter {
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
         return serveOrForwardCall(call, queryId, owner, intent, responder)
-                .recover(failure -> Failures.unwrapFailure(failure) instanceof UnverifiedRenewalException
-                        ? renewals.verifyRenewal(call, Objects.requireNonNull(owner.renewal()))
+                .recover(failure -> Failures.unwrapFailure(failure) instanceof UnverifiedRenewalException unverified
+                        ? renewals.verifyAnyRenewal(call, unverified.getRenewals())
                                 .compose(verified -> serveOrForwardCall(call, queryId, verified, intent, responder))
                         : Future.failedFuture(failure));
     }

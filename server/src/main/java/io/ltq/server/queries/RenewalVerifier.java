@@ -10,6 +10,7 @@ import io.ltq.server.http.ApiCall;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Verifies a {@code dpop} token that claims to renew the first token of an anonymous query. Thread-safe. */
@@ -17,7 +18,16 @@ record RenewalVerifier(Authenticator authenticator) {
     /** Below the timeout of a client's resume. The download goes on, and a retry finds the keys. */
     private static final long TIMEOUT_MILLIS = 1000;
 
-    Future<Identity> verifyRenewal(ApiCall call, Identity.Renewal renewal) {
+    /** If none passes, the failure is final only if all are. */
+    Future<Identity> verifyAnyRenewal(ApiCall call, List<Identity.Renewal> renewals) {
+        return renewals.stream()
+                .map(renewal -> verifyRenewal(call, renewal))
+                .reduce((first, second) -> first.recover(failure ->
+                        Failures.hasCode(failure, ErrorCode.UNAVAILABLE) ? second.recover(unused -> first) : second))
+                .orElseThrow();
+    }
+
+    private Future<Identity> verifyRenewal(ApiCall call, Identity.Renewal renewal) {
         return call.adaptFuture(authenticator.verifyRenewal(renewal))
                 .timeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .recover(failure -> Future.failedFuture(new LtqException(
@@ -29,6 +39,7 @@ record RenewalVerifier(Authenticator authenticator) {
                                 + "; send the first credential in " + PodCredential.HEADER_NAME)));
     }
 
+    /** The TypeScript client also adds the first credential after an {@code unavailable} that names the header. */
     private static ErrorCode selectErrorCode(ApiCall call, boolean isInvalid) {
         if (call.getRequest().path().matches("/v1/queries/?")) {
             // After query_not_found, a repeated submission would start a second query.
