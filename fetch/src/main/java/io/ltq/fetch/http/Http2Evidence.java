@@ -18,6 +18,9 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private long pingSentNanos;
     private int lastStreamIdBeforePing;
+    /** Whether the host has acknowledged nothing in the forwarding bound after the outstanding PING, nor since. */
+    private boolean pathStalled;
+
     /** The last request that the server's kernel is known to have acknowledged. */
     private int acknowledgedStreamId;
 
@@ -45,6 +48,7 @@ final class Http2Evidence extends ConnectionEvidence {
             return false;
         }
         pingSentNanos = nowNanos;
+        pathStalled = false;
         lastStreamIdBeforePing = unconfirmed.isEmpty() ? 0 : unconfirmed.getLast().streamId;
         // A reaction was due to the oldest unconfirmed request already.
         expectReaction(unconfirmed.isEmpty() ? nowNanos : unconfirmed.getFirst().sentNanos);
@@ -64,7 +68,11 @@ final class Http2Evidence extends ConnectionEvidence {
      * host's acknowledgement, which costs no packet, postpones that until the forwarding bound.
      */
     void probeIfOverdue(long nowNanos) {
-        if (isReactionDue() || !hasUnconfirmedRequest(nowNanos - TRANSIT_NANOS)) {
+        if (isReactionDue()) {
+            restartSilenceAfterPathStall(nowNanos);
+            return;
+        }
+        if (!hasUnconfirmedRequest(nowNanos - TRANSIT_NANOS)) {
             return;
         }
         if (hasUnconfirmedRequest(nowNanos - FORWARDING_BOUND_NANOS)) {
@@ -132,6 +140,20 @@ final class Http2Evidence extends ConnectionEvidence {
     @Override
     boolean isConfirmedByProcess() {
         return true;
+    }
+
+    /** The server's process cannot react before its host has the bytes. This restarts the silence at most once per PING. */
+    private void restartSilenceAfterPathStall(long nowNanos) {
+        TcpState state = nowNanos - pingSentNanos > FORWARDING_BOUND_NANOS ? connection.readTcpState() : null;
+        if (state == null) {
+            return;
+        }
+        long acknowledgedNanos = nowNanos - state.acknowledgementAgeNanos();
+        boolean wasStalled = pathStalled;
+        pathStalled = !state.acknowledged() && acknowledgedNanos < pingSentNanos;
+        if (wasStalled && !pathStalled) {
+            expectReaction(acknowledgedNanos);
+        }
     }
 
     private boolean isAcknowledgedByHost() {

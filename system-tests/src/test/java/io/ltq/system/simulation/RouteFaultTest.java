@@ -40,6 +40,7 @@ class RouteFaultTest {
     private final EventLoopGroup eventLoop = process.createThreads(1);
     private final List<CompletableFuture<FetchResult>> results = new ArrayList<>();
     private final List<String> arrivedPaths = new ArrayList<>();
+    private PodServer server;
     private boolean cutOff;
     private PermitGrant grant = PermitGrant.ALL;
 
@@ -134,6 +135,19 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    /** The server's host gets the request after 1.5 s or more, so less than the fetch timeout of the pause is left. */
+    @Test
+    void countsNoSilenceOfHttp2ServerWhileItsHostReceivesNothing() {
+        PodFetcher fetcher = startFetcher(true);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofSeconds(1));
+        network.dropPackets(path -> path.source().equals(nodeHost), ofMillis(1500));
+        server.getProcess().pauseFor(ofSeconds(4));
+        requestDocument(fetcher, "second");
+
+        assertAllAnswered();
+    }
+
     private void fillTaskQueue() {
         process.setSlowdownFactor(100);
         for (int index = 0; index < 300; index++) {
@@ -147,7 +161,7 @@ class RouteFaultTest {
     }
 
     private PodFetcher startFetcher(boolean http2) {
-        new PodServer(
+        server = new PodServer(
                 simulation,
                 serverHost,
                 (request, call) -> {
