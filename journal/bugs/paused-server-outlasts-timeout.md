@@ -8,7 +8,8 @@
 - **Wrong suspect:** the seeds passed with 919968f9 reverted, which pointed to `AcceptProbe`. A trace of the requests showed that the
   paused server speaks HTTP/2, to which that class does not apply. Its probes had only changed the simulation's random numbers.
 - **Fix:** the part of the hold that does not count toward the fetch timeout extends the deadline, like a wait for a connection.
-- **Cost:** for two minutes after a change of owner, a query that meets a silent server can run that much longer.
+- **Cost:** for two minutes after a change of owner, a query that meets a paused server can run that much longer. The first version also
+  [delayed queries at a hung server](silent-server-extends-deadline.md).
 - **Test:** `PoolDelayTest.extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner`. Both seeds pass, which is weaker evidence, since
   the fix changes their random numbers too.
 - **Runs:** all of `ClusterSimulationTest` and seeds 200-999 passed with this fix. They passed again with the later ones for

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,35 +101,37 @@ class PoolDelayTest extends LoopbackFixture {
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
     }
 
-    /** Only the last {@code fetchTimeoutMs} of the wait for the server's reaction count against the deadline. */
+    /** The wait after the server's reaction is 1.5 s, so the rest of the delay is from before it. */
     @Test
-    void extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner() throws IOException {
-        authority = new SendAuthority() {
-            @Override
-            public PermitGrant getPermitGrant(int shard, long nowNanos) {
-                return PermitGrant.ALL;
-            }
-
-            @Override
-            public boolean hasFormerOwners(long nowNanos) {
-                return true;
-            }
-
-            @Override
-            public int countFormerRequests(int shard, long sinceNanos) {
-                return 1;
-            }
-        };
-        fetchTimeoutMs = 1000;
+    void extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner() throws Exception {
+        addFormerOwner();
+        fetchTimeoutMs = 20_000;
         try (ServerSocket pausedServer = new ServerSocket(0, 50, NetUtil.LOCALHOST4)) {
             String origin = "http://127.0.0.1:" + pausedServer.getLocalPort();
             setPodOrigins(List.of(origin));
             long startNanos = System.nanoTime();
+            startQuery(List.of(origin + "/pod/doc"), null);
+
+            Socket probe = pausedServer.accept();
+            Thread.sleep(2000);
+            probe.close();
+
+            await().atMost(30, SECONDS).until(() -> sessions.get(0).getFaultDelayNanos() > MILLISECONDS.toNanos(2500));
+            assertThat(sessions.get(0).getFaultDelayNanos()).isLessThan(System.nanoTime() - startNanos);
+        }
+    }
+
+    @Test
+    void extendsNoDeadlineForSilentServerAfterChangeOfOwner() throws IOException {
+        addFormerOwner();
+        fetchTimeoutMs = 1000;
+        try (ServerSocket silentServer = new ServerSocket(0, 50, NetUtil.LOCALHOST4)) {
+            String origin = "http://127.0.0.1:" + silentServer.getLocalPort();
+            setPodOrigins(List.of(origin));
 
             assertMissed(fetchDocument(origin + "/pod/doc"), Reason.TIMEOUT);
 
-            assertThat(sessions.get(0).getFaultDelayNanos())
-                    .isBetween(SECONDS.toNanos(2), System.nanoTime() - startNanos - MILLISECONDS.toNanos(500));
+            assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
         }
     }
 
@@ -204,5 +207,24 @@ class PoolDelayTest extends LoopbackFixture {
 
     private boolean hasWidespreadBacklog() {
         return getFetcher().getBacklogExtent() == BacklogExtent.WIDESPREAD;
+    }
+
+    private void addFormerOwner() {
+        authority = new SendAuthority() {
+            @Override
+            public PermitGrant getPermitGrant(int shard, long nowNanos) {
+                return PermitGrant.ALL;
+            }
+
+            @Override
+            public boolean hasFormerOwners(long nowNanos) {
+                return true;
+            }
+
+            @Override
+            public int countFormerRequests(int shard, long sinceNanos) {
+                return 1;
+            }
+        };
     }
 }

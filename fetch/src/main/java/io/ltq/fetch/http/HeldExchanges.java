@@ -31,13 +31,13 @@ final class HeldExchanges {
     private @Nullable ReadProbe probe;
     private long lastHeldNanos;
     private long lastReviewNanos;
+    private long silenceNanos;
     private long releaseNanos = NEVER;
 
     HeldExchanges(PodHttpClient client, OriginRules rules) {
         this.client = client;
         this.rules = rules;
         startNanos = client.clock.getNanos();
-        lastReviewNanos = startNanos;
     }
 
     void addExchange(Exchange exchange) {
@@ -46,21 +46,20 @@ final class HeldExchanges {
 
     /** Probes, and releases the exchanges when that is due. Returns whether this must be reviewed again. */
     boolean reviewExchanges(long nowNanos) {
-        if (releaseNanos == NEVER && hasServerReacted()) {
+        if (releaseNanos != NEVER) {
+            exchanges.forEach(exchange -> exchange.onPoolDelay(nowNanos - lastReviewNanos));
+        } else if (hasServerReacted()) {
             cancelProbe();
+            // The wait that did not count toward the fetch timeout extends deadlines only if the server reacts.
+            exchanges.forEach(exchange -> exchange.onPoolDelay(Math.max(0, exchange.getWaitNanos() - silenceNanos)));
             // A server that has just resumed reads the former owner's requests now, and the next owner may add its own.
             boolean wasSilent = nowNanos - startNanos > 2 * FORWARDING_BOUND_NANOS;
             releaseNanos = nowNanos + (wasSilent ? FORWARDING_BOUND_NANOS + WINDOW_NANOS : 0);
         }
         List<Exchange> candidates = List.copyOf(exchanges);
         exchanges.clear();
-        long silenceNanos = measureSilenceNanos(nowNanos);
-        long intervalNanos = nowNanos - lastReviewNanos;
+        silenceNanos = measureSilenceNanos(nowNanos);
         lastReviewNanos = nowNanos;
-        // The change of owner causes the part of the wait that does not count toward the fetch timeout.
-        if (silenceNanos == 0) {
-            candidates.forEach(exchange -> exchange.onPoolDelay(intervalNanos));
-        }
         if (releaseNanos != NEVER && nowNanos >= releaseNanos) {
             candidates.forEach(client::addToPool);
             return false;
