@@ -24,7 +24,7 @@
   fetch timeout, and longer than a connection waits for its pod's next permit. In the script, the document is read in 1.8 s.
 - **Not built:** probes by the pool that holds the connections, which over TLS cost more handshakes than they save, and a message to all
   peers, which would not help other clients of the server.
-- **Cost:** a burst after 1.5 s without traffic connects again. HTTP/2 is not affected. Throughput and latency were not measured.
+- **Cost:** a burst after 1.5 s without traffic connects again. HTTP/2 is not affected. [The latency](http1-bursts-reconnect.md) was measured later.
 - **What remains:** a request can still time out if its `fetchTimeoutMs` is below 1.5 s plus its response time, if the
   server has no more workers than the nodes have pools for its origins, or if connections that are each used every second hold all workers.
   `load-last-idle-connections-fill-server` shows the second case, with two workers and three nodes. The others follow from reasoning.
