@@ -158,6 +158,10 @@ class BoundCredentialTest extends LoopbackFixture {
                                 new PodCredential.ClientCredentials(issuer.getOrigin(), "id", "secret" + index))
                         .get(0))
                 .toList();
+        // An open session requests a refused token again after a second, which is as long as the last result takes.
+        for (int index = 0; index < results.size(); index++) {
+            results.get(index).thenRun(sessions.get(index)::close);
+        }
 
         results.forEach(result -> assertRejected(result.join(), "HTTP status 401"));
         List<Call> grants = issuer.calls.stream()
