@@ -25,6 +25,7 @@ class OpaqueTokenTest extends LoopbackFixture {
     private final TestServer pod = startServer(Protocol.HTTP_1, this::serveCall);
     private volatile String validToken = "first";
     private volatile int refusalStatus = 404;
+    private volatile String failingPath = "";
     private volatile Runnable refusalListener = () -> {};
 
     @ParameterizedTest
@@ -46,6 +47,18 @@ class OpaqueTokenTest extends LoopbackFixture {
         assertThat(fetchInSession("missing")).isEqualTo(new FetchResult.Absent(404));
         validToken = "none";
         assertMissed(fetchInSession("private2"), Reason.CREDENTIAL_REJECTED, "no longer reads");
+    }
+
+    @Test
+    void trustsNoRefusalWhileTheTestOfTheTokenFails() {
+        readDocuments("private1");
+        assertThat(fetchInSession("missing1")).isEqualTo(new FetchResult.Absent(404));
+
+        failingPath = "/a/private1";
+        assertMissed(fetchInSession("missing2"), Reason.CREDENTIAL_REJECTED, "no longer reads");
+
+        failingPath = "";
+        assertThat(fetchInSession("missing3")).isEqualTo(new FetchResult.Absent(404));
     }
 
     @Test
@@ -80,7 +93,10 @@ class OpaqueTokenTest extends LoopbackFixture {
 
     private void serveCall(Call call) {
         boolean isAuthorized = ("Bearer " + validToken).equals(call.headers().get("authorization"));
-        if (call.path().contains("public") || (isAuthorized && call.path().contains("private"))) {
+        if (call.path().equals(failingPath)) {
+            call.sendStatus(500);
+        } else if (call.path().contains("public")
+                || (isAuthorized && call.path().contains("private"))) {
             call.sendResponse(200, "<> <p> 1 .".getBytes(UTF_8));
         } else {
             refusalListener.run();

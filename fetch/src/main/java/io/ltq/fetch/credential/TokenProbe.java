@@ -75,7 +75,7 @@ final class TokenProbe implements AutoCloseable {
         }
     }
 
-    /** Returns whether a request with {@code credential} that is sent after this call is refused the private document. */
+    /** Returns whether a request with {@code credential} that is sent after this call fails to read the private document. */
     synchronized CompletableFuture<Boolean> checkRejection(PodCredential credential) {
         if (rejectedCredentials.contains(credential)) {
             return completedFuture(true);
@@ -131,13 +131,13 @@ final class TokenProbe implements AutoCloseable {
                                 .thenApply(result -> recordCheck(credential, result)));
     }
 
-    /** A request that fails for another reason is no evidence against the token. */
+    /** Only a read confirms the token. After a failure other than a refusal, the next check tests it again. */
     private synchronized boolean recordCheck(PodCredential credential, FetchResult result) {
         if (getRefusalStatus(result) != 0
                 || (result instanceof FetchResult.Missed missed && missed.reason() == Reason.CREDENTIAL_REJECTED)) {
             rejectedCredentials.add(credential);
         }
-        return rejectedCredentials.contains(credential);
+        return rejectedCredentials.contains(credential) || !(result instanceof FetchResult.Fetched);
     }
 
     /** A candidate stays in the queue during its test, so that a refusal that arrives meanwhile gets a check. */
