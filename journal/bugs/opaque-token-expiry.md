@@ -10,8 +10,8 @@
 - A 403 or 404 to a token without `exp` waits until that token has again read a private document of the same query (`TokenProbe`). If it no longer does, the request is repeated with a renewed token, or
   fails as `credential_rejected`. A document counts as private if an anonymous request for it is refused. The candidates are the first five documents read, and then ever fewer: 17 of 100, and 40 of 20,000.
 
-**Cost.** Only for such tokens: a refusal is reported up to 0.3 s and two round trips later, and more for the first one, which waits for the anonymous requests. One pod gets up to three more requests a second while refusals arrive.
-If the tested document is deleted during the query, the later dead links make the answer partial.
+**Cost.** Only for such tokens: a refusal is reported up to 0.3 s and two round trips later, and more for the first one, which waits for the anonymous requests. One pod gets up to three more requests a second from each query while refusals arrive, which [can saturate it](token-probes-saturate-pod.md).
+If the tested document is deleted or [fails](failed-token-probe.md) during the query, the later dead links make the answer partial.
 
 **Tests.** `OpaqueTokenTest`.
 
@@ -23,5 +23,5 @@ ltq sees the same in both worlds and gives the same label. A needs `partial`, an
 
 Earlier queries do not help: a document that they read has, in B, been deleted since, which is ordinary too. Introspection needs the issuer and a client's secret, which a `bearer` or `dpop` credential lacks.
 
-Two cases could be told apart with more requests, and are not: none of the candidates is private although another document is, or the token expires without causing a refusal, so that a 200 is the anonymous view.
+Two cases could be told apart with more requests, and are not: none of the candidates proves private (or its anonymous request fails) although another document is, or the token expires without causing a refusal, so that a 200 is the anonymous view.
 The tokens of Solid-OIDC are JWTs, and those of client credentials [have an `expires_in`](issued-opaque-token-expires.md).

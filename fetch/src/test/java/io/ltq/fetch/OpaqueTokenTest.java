@@ -62,6 +62,15 @@ class OpaqueTokenTest extends LoopbackFixture {
     }
 
     @Test
+    void testsTheTokenOnADocumentThatWasReadBeforeATakeover() {
+        readDocuments("public1");
+        sessions.get(0).recordRestoredRead(pod.getOrigin() + "/a/private1");
+        validToken = "none";
+
+        assertMissed(fetchInSession("private2"), Reason.CREDENTIAL_REJECTED, "no longer reads");
+    }
+
+    @Test
     void testsAPublicDocumentOnlyOnce() {
         readDocuments("public1");
 

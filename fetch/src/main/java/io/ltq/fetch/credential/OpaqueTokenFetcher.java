@@ -70,6 +70,11 @@ public record OpaqueTokenFetcher(DocumentFetcher delegate, TimeSource time) impl
         }
 
         @Override
+        public void recordRestoredRead(String url) {
+            probe.recordRead(url);
+        }
+
+        @Override
         public void updateCredential(PodCredential newCredential) {
             super.updateCredential(newCredential);
             credential = newCredential;
