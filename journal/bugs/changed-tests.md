@@ -69,3 +69,8 @@ A model disabled each fix, one part at a time, and ran its tests.
 | `RegexProgram`: declining empty repetitions; declining `(?c)`; the case folding of sequences. `MeteredRegex`: surrogate pairs | The newest cases of `RegexProgramTest`, each of them at least once |
 | `RegexProgram`: groups inside repetitions | Only `LongTextRegexTest` |
 | Comparing client ids; preferring the WebID; replacing an expired token | The case of `QueryCredentialTest` that each fix added |
+
+## After 9a765811
+
+The independent tests of those fixes also checked the changed tests. Their verdicts are in their records: [renewals and `required`](../leads/fixes-of-renewals.md#changed-tests),
+[the fetcher and the log](../leads/fixes-of-fetcher-and-coordinators.md), and [token probes and admission](../leads/fixes-of-token-probes.md).

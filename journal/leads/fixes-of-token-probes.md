@@ -35,7 +35,7 @@ The last two fall under the README's general issue of opaque tokens, but not und
 | `LtqClientTest` | No assertion was removed. `createSignedInClient` now sends `Authorization`, so its seven tests no longer cover a session without headers; one new test does |
 | `BoundCredentialTest`, `ClusterFetcherTest`, `RouteFaultTest` | As strict: a new constructor argument, fixtures and added tests |
 | `pod-credentials.test.ts`, `StorageDiscoveryTest`, `DpopRenewalTest`, `DpopSignInTest`, `QueryCredentialTest`, `AdmissionPolicyTest` | Only additions |
-| `faults-one-server-refuses-node` | Same trigger and bound. Slightly weaker: a last query without `end` now gives exit 2 instead of 1 |
+| `faults-one-server-refuses-node` | Same trigger and bound. A last query without `end` gave exit 2 instead of 1: **restored** |
 | `faults-two-copy-log-hang-before-move`, `load-idle-connections-starve-other-node`, `core-costly-burst-after-cheap-query`, the support modules | As strict: code was moved, or an option added |
 | `expectations.tsv` | Older rows are unchanged. d1bd25cf moved four rows that are new in this range from `fails` to `unsteady`, which CI never fails. They are open bugs, so no fix loses its check |
 
