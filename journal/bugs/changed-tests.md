@@ -73,4 +73,4 @@ A model disabled each fix, one part at a time, and ran its tests.
 ## After 9a765811
 
 The independent tests of those fixes also checked the changed tests. Their verdicts are in their records: [renewals and `required`](../leads/fixes-of-renewals.md#changed-tests),
-[the fetcher and the log](../leads/fixes-of-fetcher-and-coordinators.md), and [token probes and admission](../leads/fixes-of-token-probes.md).
+[the fetcher and the log](../leads/fixes-of-fetcher-and-coordinators.md), [token probes and admission](../leads/fixes-of-token-probes.md), and [failed probes](../leads/fixes-of-failed-probes.md).

@@ -26,6 +26,7 @@ class OpaqueTokenTest extends LoopbackFixture {
     private volatile String validToken = "first";
     private volatile int refusalStatus = 404;
     private volatile String failingPath = "";
+    private volatile Runnable failureListener = () -> {};
     private volatile Runnable refusalListener = () -> {};
 
     @ParameterizedTest
@@ -59,6 +60,17 @@ class OpaqueTokenTest extends LoopbackFixture {
 
         failingPath = "";
         assertThat(fetchInSession("missing3")).isEqualTo(new FetchResult.Absent(404));
+    }
+
+    @Test
+    void repeatsATestOfTheTokenThatFailedOnce() {
+        readDocuments("private1");
+        assertThat(fetchInSession("missing1")).isEqualTo(new FetchResult.Absent(404));
+
+        failingPath = "/a/private1";
+        failureListener = () -> failingPath = "";
+
+        assertThat(fetchInSession("missing2")).isEqualTo(new FetchResult.Absent(404));
     }
 
     @Test
@@ -103,6 +115,7 @@ class OpaqueTokenTest extends LoopbackFixture {
     private void serveCall(Call call) {
         boolean isAuthorized = ("Bearer " + validToken).equals(call.headers().get("authorization"));
         if (call.path().equals(failingPath)) {
+            failureListener.run();
             call.sendStatus(500);
         } else if (call.path().contains("public")
                 || (isAuthorized && call.path().contains("private"))) {

@@ -33,6 +33,7 @@ final class TokenProbe implements AutoCloseable {
     /** The checks leave most of a pod's request rate to the query. */
     private static final Executor CHECK_TIMER = CompletableFuture.delayedExecutor(300, MILLISECONDS, EXECUTOR);
 
+    private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int CANDIDATES_PER_BATCH = 4;
     private static final FetchResult CANCELLED = new FetchResult.Missed(Reason.CANCELLED, 0);
 
@@ -120,15 +121,26 @@ final class TokenProbe implements AutoCloseable {
         openCancellations.forEach(Runnable::run);
     }
 
+    /** The refusals that arrive before the request with {@code credential} share it. */
     private CompletableFuture<Boolean> runCheck(PodCredential credential) {
-        synchronized (this) {
-            unstartedChecks.remove(credential);
-        }
-        return findPrivateUrl()
-                .thenCompose(url -> url == null
-                        ? completedFuture(false)
-                        : fetchDocument(url, FetchPriority.URGENT, credential)
-                                .thenApply(result -> recordCheck(credential, result)));
+        return findPrivateUrl().thenCompose(url -> {
+            synchronized (this) {
+                unstartedChecks.remove(credential);
+            }
+            return url == null ? completedFuture(false) : testCredential(url, credential, 1);
+        });
+    }
+
+    private CompletableFuture<Boolean> testCredential(String url, PodCredential credential, int attemptCount) {
+        return fetchDocument(url, FetchPriority.URGENT, credential).thenCompose(result -> {
+            boolean isUnconfirmed = recordCheck(credential, result);
+            boolean isRepeatable = result instanceof FetchResult.Missed missed
+                    && (missed.reason() == Reason.HTTP_ERROR || missed.reason() == Reason.UNREACHABLE);
+            return isRepeatable && attemptCount < MAX_ATTEMPT_COUNT
+                    ? completedFuture(url)
+                            .thenComposeAsync(unused -> testCredential(url, credential, attemptCount + 1), CHECK_TIMER)
+                    : completedFuture(isUnconfirmed);
+        });
     }
 
     /** Only a read confirms the token. After a failure other than a refusal, the next check tests it again. */
