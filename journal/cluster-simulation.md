@@ -74,7 +74,7 @@ With those fixes and other timing, two of the first 500 seeds failed:
 | 498 | **11 requests in a second.** An idle connection had kept a retransmission timeout of about 7 s from an earlier delay. `TCP_USER_TIMEOUT` counts from the first retransmission, so the kernel of a paused owner sent a lost request that late | A surplus connection with such a timeout is closed instead of used |
 
 The second fix leaves a gap: on a route whose round trips are slow *now*, a loss together with a pause of the owner still exceeds the 3 s that the
-pod limit assumes. Refusing such connections would make the route unusable. Afterwards, seeds 0 to 999 passed.
+pod limit assumes. Refusing such connections would make the route unusable. Afterwards, seeds 0 to 999 passed. Seeds 200 to 999 also pass on the code of 0.3.0, under its stricter checker.
 
 **A paused executor skipped documents,** in 14 of the first 16 seeds with a pause of all nodes. A single paused node had hidden that, since its
 clients resume elsewhere. The deadline's timer ran before anything had reported the pause. The time by which admission's sampler is overdue now

@@ -27,7 +27,7 @@ Neither gives wrong rows or a wrong `complete`.
 | Test | Verdict |
 | --- | --- |
 | `BoundCredentialTest.sendsTokenRequestsWithinThePodLimit` | As strict in its assertions: exactly 16 requests, their body and the pod limit. Closing the sessions removes only the later repetition, which the test did not mean to count |
-| `PoolDelayTest.extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner` | The old scenario asserted the bug, and a new test asserts zero delay there. The lower bound is sound. The upper bound is weaker: it lost its margin of 500 ms and is read at the first moment above 2.5 s. The server reacts after 2 s, within the tolerated silence, so `silenceNanos` is 0 and this test would pass without `- silenceNanos` in `HeldExchanges`. A server that reacts after about 5 s would cover it |
+| `PoolDelayTest.extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner` | The old scenario asserted the bug, and a new test asserts zero delay there. The lower bound is sound. The upper bound is weaker: it lost its margin of 500 ms and is read at the first moment above 2.5 s. The server reacts after 2 s, within the tolerated silence, so `silenceNanos` is 0 and this test would pass without `- silenceNanos` in `HeldExchanges`. **Restored:** the server now reacts after 6 s, and the test fails without that term |
 
 ## Leads
 

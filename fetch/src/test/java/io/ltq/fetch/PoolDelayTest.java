@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +100,7 @@ class PoolDelayTest extends LoopbackFixture {
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
     }
 
-    /** The wait after the server's reaction is 1.5 s, so the rest of the delay is from before it. */
+    /** The wait after the server's reaction is 1.5 s, so the rest of the delay is from before it. It excludes the server's silence. */
     @Test
     void extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner() throws Exception {
         addFormerOwner();
@@ -112,12 +111,13 @@ class PoolDelayTest extends LoopbackFixture {
             long startNanos = System.nanoTime();
             startQuery(List.of(origin + "/pod/doc"), null);
 
-            Socket probe = pausedServer.accept();
-            Thread.sleep(2000);
-            probe.close();
+            Thread.sleep(6000);
+            Thread resumedServer = new Thread(() -> closeConnections(pausedServer));
+            resumedServer.start();
 
             await().atMost(30, SECONDS).until(() -> sessions.get(0).getFaultDelayNanos() > MILLISECONDS.toNanos(2500));
-            assertThat(sessions.get(0).getFaultDelayNanos()).isLessThan(System.nanoTime() - startNanos);
+            assertThat(sessions.get(0).getFaultDelayNanos())
+                    .isLessThan(System.nanoTime() - startNanos - MILLISECONDS.toNanos(500));
         }
     }
 
@@ -207,6 +207,16 @@ class PoolDelayTest extends LoopbackFixture {
 
     private boolean hasWidespreadBacklog() {
         return getFetcher().getBacklogExtent() == BacklogExtent.WIDESPREAD;
+    }
+
+    private static void closeConnections(ServerSocket server) {
+        try {
+            while (true) {
+                server.accept().close();
+            }
+        } catch (IOException e) {
+            // The test has closed the server.
+        }
     }
 
     private void addFormerOwner() {
