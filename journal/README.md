@@ -75,6 +75,8 @@ are less strict than they once were.
 ## Scaling
 
 - [From the baseline to sixty nodes](sixty-nodes.md)
+- [Where the time goes at full size](where-the-time-goes.md)
+- [The limit of a data plane in Java](data-plane-prototype.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
 - [Origin affinity](origin-affinity.md)
