@@ -1,7 +1,9 @@
 package io.ltq.server;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterNames;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.ZoneOption;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -101,6 +103,9 @@ public final class NodeCommand implements Callable<Integer> {
     private int logCopyCount = 3;
 
     @Mixin
+    private final ZoneOption zoneOption = new ZoneOption();
+
+    @Mixin
     private final NodeOptions options = new NodeOptions();
 
     @Override
@@ -131,10 +136,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (port < 1 || port > MAX_PORT) {
             throw new IllegalArgumentException("--port must be in [1, " + MAX_PORT + "], got " + port);
         }
-        if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
-            throw new IllegalArgumentException(
-                    "--node-id must be at most 63 letters, digits, dots, hyphens or underscores, got '" + nodeId + "'");
-        }
+        ClusterNames.validateName("--node-id", nodeId);
         ClusterCertificates certificates =
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory);
         ClusterCertificates.requireBeyondLoopback(bindAddress, certificates);
@@ -168,7 +170,8 @@ public final class NodeCommand implements Callable<Integer> {
         String url = (api.tlsFiles() == null ? "http://" : "https://") + NetUtil.toSocketAddressString(host, port);
         // Random, because neither the clock nor the disk can be trusted to differ from an earlier run's.
         long incarnation = new SecureRandom().nextLong(Long.MAX_VALUE);
-        return new Member(nodeId, incarnation, host, port + PEER_PORT_OFFSET, api.forwardPort(), url);
+        return new Member(
+                nodeId, incarnation, host, port + PEER_PORT_OFFSET, api.forwardPort(), url, zoneOption.getZone());
     }
 
     private ApiConfig.@Nullable TlsFiles findTlsFiles() {

@@ -28,12 +28,14 @@ public final class CoordinatorClients {
     private static final int MAX_REPLY_BYTES = 256 << 20;
 
     private final List<CoordinatorAddress> addresses;
+    private final @Nullable ClusterCertificates certificates;
 
     public CoordinatorClients(List<CoordinatorAddress> addresses, @Nullable ClusterCertificates certificates) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("at least one coordinator address is required");
         }
         this.addresses = List.copyOf(addresses);
+        this.certificates = certificates;
         ZooKeeperTls.configureProcess(certificates);
     }
 
@@ -52,6 +54,14 @@ public final class CoordinatorClients {
 
     public String getConnectString() {
         return addresses.stream().map(CoordinatorAddress::toString).collect(Collectors.joining(","));
+    }
+
+    /**
+     * Returns null if the coordinator at {@code address} does not answer, or is standalone and so has no status port.
+     * Blocks for up to {@link ClusterTimes#SILENCE_TIMEOUT} per connection attempt and read.
+     */
+    public @Nullable CoordinatorStatus fetchStatus(CoordinatorAddress address) {
+        return ReplicaStatusEndpoint.fetchStatus(address, certificates);
     }
 
     /** Returns a started client, which connects in the background and retries an operation for one session timeout. */

@@ -1,6 +1,7 @@
 package io.ltq.cluster.coordinator;
 
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ZoneOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ltq coordinator}: runs one coordinator until the process is terminated. */
@@ -71,6 +73,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
             description = "Serve this process's CPU time at /metrics, in the Prometheus format.")
     private @Nullable Integer metricsPort;
 
+    @Mixin
+    private final ZoneOption zoneOption = new ZoneOption();
+
     @Override
     public Integer call() throws IOException {
         if (bootstrap) {
@@ -82,7 +87,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 ensemble.stream().map(CoordinatorAddress::parse).toList(),
                 index,
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory),
-                trustDataDirectory);
+                trustDataDirectory,
+                zoneOption.getZone());
         if (metricsPort != null) {
             CoordinatorMetrics.startServer(config.getAddress().host(), metricsPort);
         }

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param index the position of this coordinator in {@code ensemble}
  * @param certificates null for plain text, which is allowed on loopback only
  * @param trustDataDirectory whether to vote without first comparing the transaction log with the other members'
+ * @param zone the availability zone, which an ensemble member reports in its {@link CoordinatorStatus}
  */
 public record CoordinatorConfig(
         Path dataDirectory,
         List<CoordinatorAddress> ensemble,
         int index,
         @Nullable ClusterCertificates certificates,
-        boolean trustDataDirectory) {
+        boolean trustDataDirectory,
+        @Nullable String zone) {
     public CoordinatorConfig {
         ensemble = List.copyOf(ensemble);
         if (ensemble.size() % 2 == 0) {
@@ -32,7 +34,7 @@ public record CoordinatorConfig(
     /** Returns the settings of a standalone server on loopback; {@code clientPort} 0 picks a free port. */
     public static CoordinatorConfig createStandalone(Path dataDirectory, int clientPort) {
         return new CoordinatorConfig(
-                dataDirectory, List.of(new CoordinatorAddress("127.0.0.1", clientPort)), 0, null, false);
+                dataDirectory, List.of(new CoordinatorAddress("127.0.0.1", clientPort)), 0, null, false, null);
     }
 
     CoordinatorAddress getAddress() {

@@ -34,7 +34,7 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
 
     EnsembleRunner(CoordinatorConfig config) throws IOException {
         this.config = config;
-        this.statusEndpoint = new ReplicaStatusEndpoint(config.getAddress(), config.certificates());
+        this.statusEndpoint = new ReplicaStatusEndpoint(config);
     }
 
     @Override
@@ -159,8 +159,9 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
         for (int pollCount = 1; !config.trustDataDirectory() && !guard.mayVote(); pollCount++) {
             for (int index = 0; index < config.ensemble().size(); index++) {
                 if (index != config.index()) {
-                    guard.recordStatus(
-                            index, statusEndpoint.fetchStatus(config.ensemble().get(index)));
+                    CoordinatorStatus status =
+                            ReplicaStatusEndpoint.fetchStatus(config.ensemble().get(index), config.certificates());
+                    guard.recordStatus(index, status == null ? null : status.replica());
                 }
             }
             if (pollCount % POLLS_PER_WARNING == 0) {

@@ -7,7 +7,7 @@ import java.util.Comparator;
  *
  * @param zxid the id of the last transaction; -1 for an emptied data directory
  */
-record ReplicaStatus(long epoch, long zxid, boolean voting) {
+public record ReplicaStatus(long epoch, long zxid, boolean voting) {
     /** The order in which ZooKeeper's election prefers leaders, the last being the best. */
     static final Comparator<ReplicaStatus> LOG_ORDER =
             Comparator.comparingLong(ReplicaStatus::epoch).thenComparingLong(ReplicaStatus::zxid);

@@ -1,5 +1,8 @@
 package io.ltq.cluster.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.ClusterTimes;
 import java.io.BufferedOutputStream;
@@ -12,31 +15,31 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.function.Supplier;
 import javax.net.SocketFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges {@link ReplicaStatus} between coordinators: the server writes it to every connection and closes that.
- * ZooKeeper's own status commands answer only while there is a leader. Thread-safe.
+ * Serves and fetches {@link CoordinatorStatus}: the server writes it to every connection and closes that. The zone is
+ * the rest of the stream, which releases before 0.4.0 neither write nor read. ZooKeeper's own status commands answer only while there is a leader. Thread-safe.
  */
 final class ReplicaStatusEndpoint implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStatusEndpoint.class);
     private static final int FORMAT_VERSION = 1;
 
-    private final SocketFactory clientSockets;
+    private final @Nullable String zone;
     private final ServerSocket serverSocket;
 
-    ReplicaStatusEndpoint(CoordinatorAddress address, @Nullable ClusterCertificates certificates) throws IOException {
+    ReplicaStatusEndpoint(CoordinatorConfig config) throws IOException {
+        CoordinatorAddress address = config.getAddress();
+        ClusterCertificates certificates = config.certificates();
+        zone = config.zone();
         if (certificates == null) {
-            clientSockets = SocketFactory.getDefault();
             serverSocket = new ServerSocket();
         } else {
-            SSLContext context = certificates.createJdkContext();
-            clientSockets = context.getSocketFactory();
-            serverSocket = context.getServerSocketFactory().createServerSocket();
+            serverSocket =
+                    certificates.createJdkContext().getServerSocketFactory().createServerSocket();
             ((SSLServerSocket) serverSocket).setNeedClientAuth(true);
         }
         serverSocket.bind(new InetSocketAddress(address.host(), address.getStatusPort()));
@@ -62,6 +65,7 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
                 output.writeLong(status.epoch());
                 output.writeLong(status.zxid());
                 output.writeBoolean(status.voting());
+                output.write(requireNonNullElse(zone, "").getBytes(UTF_8));
                 output.flush();
             } catch (IOException | UncheckedIOException e) {
                 LOG.debug("Cannot serve a status request", e);
@@ -69,17 +73,26 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
         }
     }
 
+    private static SocketFactory createClientSockets(@Nullable ClusterCertificates certificates) throws IOException {
+        return certificates == null
+                ? SocketFactory.getDefault()
+                : certificates.createJdkContext().getSocketFactory();
+    }
+
     /** Returns the status of the coordinator at {@code address}, or null if it does not answer. */
-    @Nullable
-    ReplicaStatus fetchStatus(CoordinatorAddress address) {
-        try (Socket socket = clientSockets.createSocket()) {
+    static @Nullable CoordinatorStatus fetchStatus(
+            CoordinatorAddress address, @Nullable ClusterCertificates certificates) {
+        try (Socket socket = createClientSockets(certificates).createSocket()) {
             socket.setSoTimeout((int) ClusterTimes.SILENCE_TIMEOUT.toMillis());
             socket.connect(new InetSocketAddress(address.host(), address.getStatusPort()), (int)
                     ClusterTimes.SILENCE_TIMEOUT.toMillis());
             DataInputStream input = new DataInputStream(socket.getInputStream());
-            return input.readInt() == FORMAT_VERSION
-                    ? new ReplicaStatus(input.readLong(), input.readLong(), input.readBoolean())
-                    : null;
+            if (input.readInt() != FORMAT_VERSION) {
+                return null;
+            }
+            ReplicaStatus replica = new ReplicaStatus(input.readLong(), input.readLong(), input.readBoolean());
+            String zone = new String(input.readAllBytes(), UTF_8);
+            return new CoordinatorStatus(replica, zone.isEmpty() ? null : zone);
         } catch (IOException e) {
             LOG.debug("Cannot fetch the status of coordinator {}", address, e);
             return null;

@@ -62,6 +62,20 @@ class CoordinatorTest {
     }
 
     @Test
+    void ensembleMembersReportTheirZones() throws Exception {
+        ClusterCertificates certificates = ClusterCertificates.generate(directory.resolve("certificates"));
+        try (LocalEnsemble ensemble = new LocalEnsemble(directory, certificates)) {
+            CoordinatorClients clients = ensemble.createClients();
+            ensemble.waitUntilServing(1);
+            assertThat(clients.fetchStatus(clients.getAddresses().get(1)).zone())
+                    .isEqualTo("zone-1");
+
+            ensemble.stopMember(1);
+            assertThat(clients.fetchStatus(clients.getAddresses().get(1))).isNull();
+        }
+    }
+
+    @Test
     void bootstrapOptionPreparesDirectoryAndExits() {
         int exitCode =
                 new CommandLine(new CoordinatorCommand()).execute("--data-dir", directory.toString(), "--bootstrap");

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 
-/** Three coordinators on loopback in this process. */
+/** Three coordinators on loopback in this process, in the zones {@code zone-0} to {@code zone-2}. */
 public final class LocalEnsemble implements AutoCloseable {
     public static final int SIZE = 3;
 
@@ -45,7 +45,7 @@ public final class LocalEnsemble implements AutoCloseable {
 
     public void startMember(int index) throws IOException {
         members[index] = Coordinator.start(
-                new CoordinatorConfig(getDataDirectory(index), addresses, index, certificates, false));
+                new CoordinatorConfig(getDataDirectory(index), addresses, index, certificates, false, "zone-" + index));
     }
 
     public void waitUntilServing(int index) throws InterruptedException {

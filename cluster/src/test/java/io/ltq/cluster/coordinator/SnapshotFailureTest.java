@@ -44,7 +44,7 @@ class SnapshotFailureTest {
             Files.createDirectory(leaderDirectory.resolve("version-2/snapshot.0.tmp"));
 
             Coordinator follower =
-                    Coordinator.start(new CoordinatorConfig(followerDirectory, addresses, 1, null, true));
+                    Coordinator.start(new CoordinatorConfig(followerDirectory, addresses, 1, null, true, null));
             try (follower) {
                 assertThat(leader.onExit()).succeedsWithin(TIMEOUT);
             }

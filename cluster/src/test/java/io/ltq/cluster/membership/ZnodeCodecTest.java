@@ -3,8 +3,11 @@ package io.ltq.cluster.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.MemberState;
+import io.ltq.cluster.membership.view.Registration;
 import io.ltq.fetch.FetchPolicy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -41,6 +44,27 @@ class ZnodeCodecTest {
         assertThat(ZnodeCodec.decodeView(ZnodeCodec.encodeView(view), List.of("*"))
                         .policy())
                 .isEqualTo(view.policy());
+    }
+
+    @Test
+    void memberOfVersion030HasNoZone() throws IOException {
+        ByteArrayOutputStream znode = new ByteArrayOutputStream();
+        znode.write(2);
+        try (OutputStream json = new GZIPOutputStream(znode)) {
+            json.write("""
+                    {"clusterId": "cluster", "version": 2, "replacedPolicies": [], "retiredLayouts": [],
+                     "layout": {"version": 2, "registrations": [{"id": 1, "state": "ACTIVE", "member":
+                       {"nodeId": "a", "incarnation": 7, "host": "h", "peerPort": 1, "forwardPort": 2, "url": "u"}}]}}
+                    """.getBytes(UTF_8));
+        }
+        Member zonedMember = new Member("b", 8, "h", 3, 4, "u", "zone-b");
+
+        ClusterView view = ZnodeCodec.decodeView(znode.toByteArray(), List.of())
+                .withMember(zonedMember, MemberState.ACTIVE, 1, 1, 1);
+
+        assertThat(ZnodeCodec.decodeView(ZnodeCodec.encodeView(view), List.of()).listRegistrations())
+                .extracting(Registration::member)
+                .containsExactly(new Member("a", 7, "h", 1, 2, "u"), zonedMember);
     }
 
     @Test
