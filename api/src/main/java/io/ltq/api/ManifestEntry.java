@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One reachable URL. Which of the optional fields are present depends on {@code outcome}; see docs/apps/http-api.md.
  *
  * @param speculative true if the {@code demand} rule does not demand this URL over the documents read, else null
+ * @param reused true if the outcome is that of the request's {@code previous} query, else null. Then any outcome has {@code fetchedAt}
  */
 public record ManifestEntry(
         String url,
@@ -19,4 +20,5 @@ public record ManifestEntry(
         @Nullable String contentType,
         @Nullable Reason reason,
         @Nullable String detail,
-        @Nullable Boolean speculative) {}
+        @Nullable Boolean speculative,
+        @Nullable Boolean reused) {}

@@ -71,7 +71,8 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                     null,
                     read.reason(),
                     null,
-                    speculative);
+                    speculative,
+                    null);
         }
         if (outcome instanceof DocumentOutcome.Redirected redirect) {
             return new ManifestEntry(
@@ -86,7 +87,8 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                     null,
                     null,
                     null,
-                    speculative);
+                    speculative,
+                    null);
         }
         DocumentOutcome.Unread unread = (DocumentOutcome.Unread) outcome;
         Integer httpStatus = unread.httpStatus() == 0 ? null : unread.httpStatus();
@@ -102,6 +104,7 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
                 unread.contentType(),
                 unread.reason(),
                 unread.detail(),
-                speculative);
+                speculative,
+                null);
     }
 }

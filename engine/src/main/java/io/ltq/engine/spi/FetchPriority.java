@@ -11,10 +11,16 @@ public enum FetchPriority {
     BACKGROUND,
 
     /** A background request of a very large query, which is too old to yield to others by its age alone. */
-    BULK;
+    BULK,
+
+    /** A request of a batch query. At a pod it yields to the requests of interactive queries. */
+    BATCH,
+
+    /** A document that the rule has not reached yet. Nothing waits for it. */
+    PREFETCH;
 
     public boolean isBackground() {
-        return this == BACKGROUND || this == BULK;
+        return compareTo(BACKGROUND) >= 0;
     }
 
     public boolean isNearSeed() {
