@@ -33,7 +33,8 @@ public record FetchConfig(
         Duration maxFlushInterval,
         Duration hedgeDelay,
         List<X509Certificate> extraCaCertificates,
-        OriginSet directOrigins) {
+        OriginSet directOrigins,
+        DemandThresholds thresholds) {
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
@@ -100,7 +101,20 @@ public record FetchConfig(
                 maxFlushInterval,
                 hedgeDelay,
                 extraCaCertificates,
-                new OriginSet(directOrigins, "--direct-origin"));
+                new OriginSet(directOrigins, "--direct-origin"),
+                DemandThresholds.DEFAULT);
+    }
+
+    public FetchConfig withThresholds(DemandThresholds newThresholds) {
+        return new FetchConfig(
+                cacheBytes,
+                maxDocumentBytes,
+                maxConnections,
+                maxFlushInterval,
+                hedgeDelay,
+                extraCaCertificates,
+                directOrigins,
+                newThresholds);
     }
 
     /** Leaves an eighth of the descriptors to clients, peers and files, and stays within Linux's ephemeral ports. */

@@ -32,9 +32,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * instead of in the sockets. Confined to its event loop, except where a method says otherwise.
  */
 final class FetchLoop implements SchedulerHost {
-    /** The demand per second from which requests are batched. */
-    private static final int MIN_BATCHING_DEMAND = 1000;
-
     /** The share of a loop's time that background waiters get however late it is. Accepting is a fifth of their cost. */
     private static final double MIN_BACKGROUND_SHARE = 0.05;
 
@@ -52,7 +49,8 @@ final class FetchLoop implements SchedulerHost {
     private final RunningClock clock;
     private final PodHttpClient client;
     private final long maxFlushIntervalNanos;
-    private final OriginSpreader spreader = new OriginSpreader();
+    private final int minBatchingDemand;
+    private final OriginSpreader spreader;
     private final WaiterInbox foregroundInbox;
     private final WaiterInbox backgroundInbox;
     private final AtomicBoolean workScheduled = new AtomicBoolean();
@@ -90,6 +88,9 @@ final class FetchLoop implements SchedulerHost {
         authority = shared.authority();
         sharedPauses = shared.pauses();
         maxFlushIntervalNanos = shared.config().maxFlushInterval().toNanos();
+        DemandThresholds thresholds = shared.config().thresholds();
+        minBatchingDemand = thresholds.batching();
+        spreader = new OriginSpreader(thresholds.originSpreading());
         clock = new RunningClock(shared.timeSource());
         lastTickNanos = clock.getMonotonicNanos();
         nextTickNanos = lastTickNanos;
@@ -104,7 +105,8 @@ final class FetchLoop implements SchedulerHost {
                 shared.roots(),
                 clock,
                 counters,
-                shared.config().hedgeDelay());
+                shared.config().hedgeDelay(),
+                thresholds.selectiveCaching());
     }
 
     /** Thread-safe. */
@@ -230,7 +232,7 @@ final class FetchLoop implements SchedulerHost {
         if (closed) {
             return;
         }
-        batching = scheduler.getDemandPerSecond() >= MIN_BATCHING_DEMAND && maxFlushIntervalNanos > 0;
+        batching = scheduler.getDemandPerSecond() >= minBatchingDemand && maxFlushIntervalNanos > 0;
         clock.beginTick();
         clock.markQueue(eventLoop);
         long nowNanos = clock.getMonotonicNanos();

@@ -19,11 +19,9 @@ import org.jspecify.annotations.Nullable;
  * pod has state on two loops. Confined to its event loop, except where a method says otherwise.
  */
 final class OriginSpreader {
-    /** Enough requests per second that batches stay large when they are divided among the loops. */
-    private static final int MIN_DEMAND = 4000;
-
     private static final double MAX_DEMAND_TO_MEAN = 1.25;
 
+    private final int minDemand;
     private final Object2IntOpenHashMap<String> demandByOrigin = new Object2IntOpenHashMap<>();
 
     /** The sets that this loop has passed to {@link LoopRoutes#spreadOrigin}, while they are not empty. */
@@ -35,6 +33,10 @@ final class OriginSpreader {
     private volatile int demandPerSecond;
     private int demandCount;
     private boolean wasOverloaded;
+
+    OriginSpreader(int minDemand) {
+        this.minDemand = minDemand;
+    }
 
     /** Counts a waiter that {@code currentRoutes} has brought to this loop. */
     void recordDemand(PodLocation location, LoopRoutes currentRoutes) {
@@ -57,7 +59,7 @@ final class OriginSpreader {
     void endSecond(double meanDemandPerSecond, Set<String> podKeys) {
         retainedPodSets.forEach(retained -> retained.retainAll(podKeys));
         retainedPodSets.removeIf(Set::isEmpty);
-        boolean isOverloaded = demandCount >= Math.max(MIN_DEMAND, MAX_DEMAND_TO_MEAN * meanDemandPerSecond);
+        boolean isOverloaded = demandCount >= Math.max(minDemand, MAX_DEMAND_TO_MEAN * meanDemandPerSecond);
         if (isOverloaded && wasOverloaded && routes != null && !demandByOrigin.isEmpty()) {
             String origin = Collections.max(demandByOrigin.keySet(), comparingInt(demandByOrigin::getInt));
             Set<String> retained = ConcurrentHashMap.newKeySet();

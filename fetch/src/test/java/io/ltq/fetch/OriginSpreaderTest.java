@@ -22,7 +22,7 @@ class OriginSpreaderTest {
             List.of(),
             false));
     private final LoopRoutes routes = new LoopRoutes(LOOP_COUNT, locator.getNamedOriginCount());
-    private final OriginSpreader spreader = new OriginSpreader();
+    private final OriginSpreader spreader = new OriginSpreader(DemandThresholds.DEFAULT.originSpreading());
     private final List<PodLocation> pods = IntStream.range(0, 5000)
             .mapToObj(index -> locator.locatePod(DocumentUrl.parse("https://host0.test/" + index + "/doc")))
             .toList();

@@ -4,7 +4,6 @@ import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.admission.AdmissionController;
-import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.Machine;
 import io.ltq.server.auth.AuthConfig;
 import io.ltq.server.auth.Authenticator;
@@ -109,7 +108,7 @@ final class ApiLayer {
 
     /** Opens the forward port. Nodes may call before clients, since a joining member is a registrar. */
     ApiOpening openToNodes(Consumer<Router> furtherRoutes) throws IOException {
-        engineLayer.attachApi(this);
+        engineLayer.attachAdmission(admission, this::isReady);
         Consumer<Router> routes = queryService
                 .createRoutes(server.getVertx(), authenticator, forwarder, keys)
                 .andThen(furtherRoutes);
@@ -124,9 +123,5 @@ final class ApiLayer {
 
     boolean isReady() {
         return isServing && readiness.isReady();
-    }
-
-    byte[] encodeLoadReport() {
-        return isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
     }
 }

@@ -1,6 +1,8 @@
 package io.ltq.server;
 
+import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.cluster.peer.ClusterFetcher;
 import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerConfig;
@@ -11,15 +13,42 @@ import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.fetch.credential.OpaqueTokenFetcher;
+import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The parts of a node that fetch documents and evaluate queries. They need no log, so a node can join with them alone. */
-final class EngineLayer {
+/**
+ * The parts of a node that fetch documents and evaluate queries. They need no log, so a node can join with them alone. The
+ * cluster simulation uses this assembly too, so these parts must take all their threads, sockets and time from it.
+ */
+public final class EngineLayer {
+    /** {@code certificates} is null for plain text between peers. */
+    public record Config(
+            FetchConfig fetch,
+            EngineConfig engine,
+            String bindAddress,
+            @Nullable ClusterCertificates certificates) {
+        static Config of(FetchConfig fetch, ApiConfig api) {
+            return new Config(
+                    fetch,
+                    EngineConfig.DEFAULT.limitIndexCache(fetch.cacheBytes()),
+                    api.bindAddress(),
+                    api.certificates());
+        }
+    }
+
+    private record Admission(AdmissionController controller, BooleanSupplier isReady) {
+        byte[] encodeLoadReport() {
+            return isReady.getAsBoolean() ? controller.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
+        }
+    }
+
     final Membership membership;
     final PodFetcher podFetcher;
     final ClusterFetcher fetcher;
@@ -28,48 +57,54 @@ final class EngineLayer {
     private final EngineThreads threads;
     private final EngineConfig engineConfig;
 
-    /** Peers ask for the load before the API layer exists, which in turn needs this one. */
-    private final CompletableFuture<ApiLayer> api = new CompletableFuture<>();
+    /** Peers ask for the load before admission exists, which in turn needs this one. */
+    private final CompletableFuture<Admission> admission = new CompletableFuture<>();
 
-    EngineLayer(
-            Membership membership,
-            FetchConfig fetchConfig,
-            ApiConfig apiConfig,
-            EngineThreads threads,
-            ResourceStack resources)
+    public EngineLayer(
+            Membership membership, Config config, EngineThreads threads, TimeSource time, ResourceStack resources)
             throws IOException {
         this.membership = membership;
         this.threads = threads;
-        TimeSource time = TimeSource.SYSTEM;
+        FetchConfig fetchConfig = config.fetch();
         podFetcher = resources.addResource(
                 new PodFetcher(fetchConfig, membership::getPolicy, membership, threads.networkLoops(), time));
         fetcher = resources.addResource(ClusterFetcher.start(
                 new PeerConfig(
-                        apiConfig.bindAddress(),
+                        config.bindAddress(),
                         membership.getSelf().peerPort(),
-                        apiConfig.certificates(),
+                        config.certificates(),
                         fetchConfig.cacheBytes()),
                 membership,
                 LocalFetcher.of(podFetcher),
-                () -> api.isDone() ? api.join().encodeLoadReport() : LoadReport.encodeNotReady(),
+                () -> admission.isDone() ? admission.join().encodeLoadReport() : LoadReport.encodeNotReady(),
                 threads.peerLoops(),
                 threads.historyDecoders(),
                 time));
-        engineConfig = EngineConfig.DEFAULT.limitIndexCache(fetchConfig.cacheBytes());
+        engineConfig = config.engine();
         engine = new QueryEngine(
                 engineConfig,
                 new OpaqueTokenFetcher(new ClientCredentialsFetcher(fetcher, time), time),
                 time,
-                () -> api.join().admission.selectEventLoop(),
+                () -> admission.join().controller().selectEventLoop(),
                 threads.parsers());
     }
 
-    /** Must precede the first query. */
-    void attachApi(ApiLayer layer) {
-        api.complete(layer);
+    public QueryEngine getEngine() {
+        return engine;
     }
 
-    LoadSources createLoadSources() {
+    /** Must precede the first query. Peers get the load of {@code controller} while {@code isReady} holds. */
+    public void attachAdmission(AdmissionController controller, BooleanSupplier isReady) {
+        admission.complete(new Admission(controller, isReady));
+    }
+
+    /** Joins with the membership that this layer was created with, which may then revoke its permission to send. */
+    public CompletableFuture<Void> joinCluster(ZooKeeperMembership joiningMembership) {
+        joiningMembership.monitorRoutes(podFetcher.getRouteMonitor());
+        return joiningMembership.joinCluster(podFetcher::stopUnauthorizedSends);
+    }
+
+    public LoadSources createLoadSources() {
         return new LoadSources(
                 EngineThreads.listLoops(threads.queryLoops()),
                 Map.of(

@@ -6,26 +6,38 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.StreamSupport;
 
 /**
  * The connections to pods, those to peers, and the queries each have their own event loops; see journal/thread-layout.md.
  * The parsing of large documents has its own threads, so that no loop waits for it.
  */
-record EngineThreads(
+public record EngineThreads(
         EventLoopGroup networkLoops,
         EventLoopGroup peerLoops,
         EventLoopGroup queryLoops,
         Executor parsers,
         Executor historyDecoders) {
     static EngineThreads start(ResourceStack resources) {
-        int coreCount = Runtime.getRuntime().availableProcessors();
+        return create(
+                Runtime.getRuntime().availableProcessors(),
+                (loopCount, threadName) -> createEventLoops(resources, loopCount, threadName),
+                threadName -> resources.addPool(ThreadPools.createCpuPool(threadName)));
+    }
+
+    /** Lays out the threads for {@code coreCount} cores. The factories take a thread name, {@code loopFactory} also a count. */
+    public static EngineThreads create(
+            int coreCount,
+            BiFunction<Integer, String, EventLoopGroup> loopFactory,
+            Function<String, Executor> poolFactory) {
         return new EngineThreads(
-                createEventLoops(resources, coreCount - coreCount / 4, "ltq-network"),
-                createEventLoops(resources, coreCount - coreCount / 2, "ltq-peer"),
-                createEventLoops(resources, coreCount - coreCount / 2, "ltq-query"),
-                resources.addPool(ThreadPools.createCpuPool("ltq-parser")),
-                resources.addPool(ThreadPools.createCpuPool("ltq-replay")));
+                loopFactory.apply(coreCount - coreCount / 4, "ltq-network"),
+                loopFactory.apply(coreCount - coreCount / 2, "ltq-peer"),
+                loopFactory.apply(coreCount - coreCount / 2, "ltq-query"),
+                poolFactory.apply("ltq-parser"),
+                poolFactory.apply("ltq-replay"));
     }
 
     static List<EventExecutor> listLoops(EventLoopGroup group) {

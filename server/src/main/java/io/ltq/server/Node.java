@@ -57,7 +57,12 @@ final class Node implements AutoCloseable {
                 options.cluster.toMembershipConfig(),
                 coordinators,
                 TimeSource.SYSTEM));
-        engineLayer = new EngineLayer(membership, options.fetch.toConfig(), config.api(), threads, resources);
+        engineLayer = new EngineLayer(
+                membership,
+                EngineLayer.Config.of(options.fetch.toConfig(), config.api()),
+                threads,
+                TimeSource.SYSTEM,
+                resources);
 
         CompletableFuture<Void> warmedUp = CompletableFuture.runAsync(() -> warmUp(threads), threads.historyDecoders());
         CompletableFuture<Void> joined = warmedUp.thenCompose(unused -> {
@@ -65,8 +70,7 @@ final class Node implements AutoCloseable {
                     "Joining the cluster: node_id={} coordinators={}",
                     config.self().nodeId(),
                     config.coordinators());
-            membership.monitorRoutes(engineLayer.podFetcher.getRouteMonitor());
-            return membership.joinCluster(engineLayer.podFetcher::stopUnauthorizedSends);
+            return engineLayer.joinCluster(membership);
         });
         CompletableFuture<Void> initialized = initializeEngine(engineLayer.engine, threads.parsers());
         CuratorFramework curator = resources.addResource(coordinators.createCurator());

@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Closes resources in the reverse order of their creation, each even if another failed. Not thread-safe. */
-final class ResourceStack implements AutoCloseable {
+public final class ResourceStack implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ResourceStack.class);
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();

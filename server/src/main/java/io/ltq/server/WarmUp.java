@@ -9,6 +9,7 @@ import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.server.admission.Machine;
@@ -117,7 +118,8 @@ record WarmUp(
                 Machine.ofProcess().withCoreCount(ADMISSION_CORE_COUNT),
                 NOPLogger.NOP_LOGGER);
         ports.peer().close();
-        EngineLayer engineLayer = new EngineLayer(membership, fetchConfig, config.api(), threads, resources);
+        EngineLayer engineLayer = new EngineLayer(
+                membership, EngineLayer.Config.of(fetchConfig, config.api()), threads, TimeSource.SYSTEM, resources);
         ApiLayer api = new ApiLayer(
                 config,
                 engineLayer,

@@ -58,7 +58,8 @@ public final class PodScheduler {
             SharedStorageRoots sharedRoots,
             RunningClock clock,
             FetchCounters counters,
-            Duration hedgeDelay) {
+            Duration hedgeDelay,
+            int selectiveCachingDemand) {
         this.host = host;
         this.clock = clock;
         this.counters = counters;
@@ -67,8 +68,15 @@ public final class PodScheduler {
         permits = new PermitSource(authority, clock);
         outcomes = new WaiterOutcomes(host, clock, counters);
         refresher = new CacheRefresher(host, clock, counters, demand);
-        coalescer =
-                new RequestCoalescer(clock, counters, demand, outcomes, refresher, cache, cacheBudget.getCacheCount());
+        coalescer = new RequestCoalescer(
+                clock,
+                counters,
+                demand,
+                outcomes,
+                refresher,
+                cache,
+                cacheBudget.getCacheCount(),
+                selectiveCachingDemand);
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);
         pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses, sharedRoots);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);

@@ -31,9 +31,6 @@ final class RequestCoalescer {
     /** With this many other credentials waiting for one URL, the next waiter tries it anonymously for all of them. */
     private static final int ANONYMOUS_ATTEMPT_THRESHOLD = 2;
 
-    /** Below this demand per second, storing responses that nobody reads again costs too little to avoid. */
-    private static final int SELECTIVE_CACHING_DEMAND = 3000;
-
     private final RunningClock clock;
     private final FetchCounters counters;
     private final DemandMeter demand;
@@ -41,6 +38,7 @@ final class RequestCoalescer {
     private final CacheRefresher refresher;
     private final ResponseCache cache;
     private final UrlHistory history;
+    private final int selectiveCachingDemand;
 
     RequestCoalescer(
             RunningClock clock,
@@ -49,7 +47,8 @@ final class RequestCoalescer {
             WaiterOutcomes outcomes,
             CacheRefresher refresher,
             ResponseCache cache,
-            int loopCount) {
+            int loopCount,
+            int selectiveCachingDemand) {
         this.clock = clock;
         this.counters = counters;
         this.demand = demand;
@@ -57,6 +56,7 @@ final class RequestCoalescer {
         this.refresher = refresher;
         this.cache = cache;
         history = new UrlHistory(clock, loopCount);
+        this.selectiveCachingDemand = selectiveCachingDemand;
     }
 
     void prefetchHistory(DocumentUrl url, Prefetcher prefetcher) {
@@ -273,7 +273,7 @@ final class RequestCoalescer {
                 && (keptFresh
                         || (response.canStandIn() && request.pod.hasBacklog())
                         || history.predictsReuse(request.url, response)
-                        || demand.getDemandPerSecond() < SELECTIVE_CACHING_DEMAND)) {
+                        || demand.getDemandPerSecond() < selectiveCachingDemand)) {
             cache.storeResponse(request.url, podBody == null ? response : response.withBody(podBody.toByteArray()));
         } else if (request.replacesStored) {
             cache.removeResponse(request.url, request.scope);

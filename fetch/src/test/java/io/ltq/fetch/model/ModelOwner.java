@@ -2,6 +2,7 @@ package io.ltq.fetch.model;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
@@ -58,7 +59,8 @@ final class ModelOwner implements SchedulerHost {
                 new SharedStorageRoots(),
                 clock,
                 counters,
-                Duration.ZERO);
+                Duration.ZERO,
+                DemandThresholds.DEFAULT.selectiveCaching());
     }
 
     void runTick() {

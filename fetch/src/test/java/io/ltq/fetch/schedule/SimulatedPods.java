@@ -12,6 +12,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PermitGrant;
@@ -146,7 +147,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                 sharedRoots,
                 clock,
                 counters,
-                hedgeDelay);
+                hedgeDelay,
+                DemandThresholds.DEFAULT.selectiveCaching());
     }
 
     static PodLocator createLocator(List<String> podPatterns, List<String> bearerOrigins) {

@@ -1,6 +1,7 @@
 package io.ltq.system.simulation;
 
 import io.ltq.cluster.membership.Simulation;
+import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.system.simulation.os.Host;
 import java.time.Duration;
@@ -13,11 +14,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Load and faults on a {@link SimulatedCluster}, checked against the promises. The seed decides the topology, the queries, the
+ * Load and faults on a {@link SimulatedCluster}, checked against the promises. The seed decides the topology, the fetcher's thresholds, the queries, the
  * faults and every delay. See journal/cluster-simulation.md.
  */
 final class ClusterSimulation {
-    private static final int SERVER_COUNT = 2;
+    /** With two servers, pods are hashed to the network loops. With six, each loop has whole origins until it spreads one. */
+    private static final List<Integer> SERVER_COUNTS = List.of(2, 6);
+
+    /** About the demand per second that a loop has in a busy second of this load. */
+    private static final int MAX_LOW_THRESHOLD = 100;
+
     private static final int USER_COUNT = 20;
     private static final Duration LOAD_DURATION = Duration.ofSeconds(30);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
@@ -44,25 +50,42 @@ final class ClusterSimulation {
         // The first values of java.util.Random are similar for consecutive seeds.
         simulation = new Simulation(new SplittableRandom(seed).nextLong());
         Random random = simulation.getRandom();
-        List<String> addresses = SimulatedCluster.listServerAddresses(SERVER_COUNT);
+        int serverCount = SERVER_COUNTS.get(random.nextInt(SERVER_COUNTS.size()));
+        int http1ServerCount = serverCount / 2;
+        List<String> addresses = SimulatedCluster.listServerAddresses(serverCount);
         List<String> origins =
                 addresses.stream().map(address -> "http://" + address).toList();
-        // The first server speaks HTTP/1.1.
         FetchPolicy policy = new FetchPolicy(
                 origins.stream().map(origin -> origin + "/*/").toList(),
                 origins,
                 origins,
-                origins.subList(1, SERVER_COUNT),
+                origins.subList(http1ServerCount, serverCount),
                 true);
-        cluster = new SimulatedCluster(simulation, () -> random.nextInt(3, 6), policy);
+        DemandThresholds thresholds = new DemandThresholds(
+                drawThreshold(random, DemandThresholds.DEFAULT.batching()),
+                drawThreshold(random, DemandThresholds.DEFAULT.selectiveCaching()),
+                drawThreshold(random, DemandThresholds.DEFAULT.originSpreading()));
+        cluster = new SimulatedCluster(simulation, () -> random.nextInt(3, 6), policy, thresholds);
         List<Host> podHosts = addresses.stream()
                 .map(address -> cluster.network.addHost(address, simulation.drawDuration(40)))
                 .toList();
         world = new World(origins, random.nextInt(2, 17));
         for (Host host : podHosts) {
             cluster.servers.add(new PodServer(
-                    simulation, host, new WorldHandler(simulation, world, podRecord), !cluster.servers.isEmpty()));
+                    simulation,
+                    host,
+                    new WorldHandler(simulation, world, podRecord),
+                    cluster.servers.size() >= http1ServerCount));
         }
+    }
+
+    /** Returns a threshold that the load never, always or only sometimes reaches, each for a third of the seeds. */
+    private static int drawThreshold(Random random, int defaultThreshold) {
+        return switch (random.nextInt(3)) {
+            case 0 -> defaultThreshold;
+            case 1 -> 0;
+            default -> random.nextInt(1, MAX_LOW_THRESHOLD);
+        };
     }
 
     /** Runs the load, and calls {@code faultAction} at random times. */

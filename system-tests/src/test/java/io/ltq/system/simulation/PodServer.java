@@ -27,7 +27,9 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,10 +39,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One origin, behind Netty's HTTP/1.1 or HTTP/2 codec. A request arrives when this process reads it. */
 final class PodServer {
-    /** A token is the user's name, a full stop, and padding to the size of a JWT. */
+    /** A token has the form and size of a JWT: the user's name, claims, and padding. */
     private static final Pattern AUTHORIZATION = Pattern.compile("Bearer ([^.]+)\\..*");
 
     private static final int TOKEN_PADDING_BYTES = 900;
+
+    /** Expires in 2100, after every simulation. */
+    private static final String TOKEN_CLAIMS = Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString("{\"exp\":4102444800}".getBytes(StandardCharsets.UTF_8));
 
     /** Exceeds the time that the server needs to read its sockets after a pause. */
     private static final Duration BUFFER_READ_TIME = Duration.ofMillis(100);
@@ -83,7 +90,7 @@ final class PodServer {
     }
 
     static String createToken(String user) {
-        return user + "." + "X".repeat(TOKEN_PADDING_BYTES);
+        return user + "." + TOKEN_CLAIMS + "." + "X".repeat(TOKEN_PADDING_BYTES);
     }
 
     SimulatedProcess getProcess() {

@@ -2,6 +2,7 @@ package io.ltq.system.simulation;
 
 import io.ltq.cluster.membership.SimulatedCoordinator;
 import io.ltq.cluster.membership.Simulation;
+import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.server.InMemoryLogStore;
 import io.ltq.system.simulation.os.Host;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 /** Nodes, their coordinator and log store, and pod servers, on one thread and one simulated clock. No real socket is opened. */
 final class SimulatedCluster {
     final Simulation simulation;
+    final DemandThresholds thresholds;
     final Network network;
     final SimulatedCoordinator coordinator;
     final Host coordinatorHost;
@@ -31,6 +33,12 @@ final class SimulatedCluster {
     private final Map<String, SimulatedNode> nodesByAddress = new TreeMap<>();
 
     SimulatedCluster(Simulation simulation, IntSupplier nodeCountSupplier, FetchPolicy policy) {
+        this(simulation, nodeCountSupplier, policy, DemandThresholds.DEFAULT);
+    }
+
+    SimulatedCluster(
+            Simulation simulation, IntSupplier nodeCountSupplier, FetchPolicy policy, DemandThresholds thresholds) {
+        this.thresholds = thresholds;
         this.simulation = simulation;
         network = new Network(simulation);
         coordinator = new SimulatedCoordinator(simulation, policy);

@@ -1,22 +1,17 @@
 package io.ltq.system.simulation;
 
-import com.google.common.collect.ImmutableList;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
-import io.ltq.cluster.peer.ClusterFetcher;
-import io.ltq.cluster.peer.LocalFetcher;
-import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
-import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.fetch.FetchConfig;
-import io.ltq.fetch.PodFetcher;
+import io.ltq.server.EngineLayer;
+import io.ltq.server.EngineThreads;
+import io.ltq.server.ResourceStack;
 import io.ltq.server.admission.AdmissionController;
-import io.ltq.server.admission.LoadReport;
-import io.ltq.server.admission.LoadSources;
 import io.ltq.server.admission.Machine;
 import io.ltq.server.admission.Submission;
 import io.ltq.server.auth.Identity;
@@ -32,10 +27,8 @@ import io.ltq.system.simulation.os.Host;
 import io.ltq.system.simulation.os.SimulatedProcess;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleUnaryOperator;
 import org.slf4j.LoggerFactory;
 
-/** One node process, assembled from the production classes as in {@code io.ltq.server.Node}, without the HTTP API and BookKeeper. */
+/** One node process, with the production {@link EngineLayer}, admission and query directory, and without the HTTP API and BookKeeper. */
 final class SimulatedNode {
     private static final int PEER_PORT = 7001;
     private static final int CORE_COUNT = 3;
@@ -82,8 +75,8 @@ final class SimulatedNode {
         member = new Member(
                 "node-" + host.getAddress(), random.nextLong(Long.MAX_VALUE), host.getAddress(), PEER_PORT, 0, "");
         apiThread = process.createThread();
-        EventLoopGroup networkLoops = process.createThreads(CORE_COUNT - 1);
-        EventLoop queryLoop = process.createThread();
+        EngineThreads threads = EngineThreads.create(
+                CORE_COUNT, (loopCount, name) -> process.createThreads(loopCount), name -> process.createThread());
         EventLoop workers = process.createThread();
 
         membership = cluster.coordinator.createMembership(
@@ -92,28 +85,19 @@ final class SimulatedNode {
                 process.createThread(),
                 request -> cluster.network.sendPacket(host, cluster.coordinatorHost, request),
                 response -> cluster.network.sendPacket(cluster.coordinatorHost, host, response));
-        PodFetcher podFetcher = new PodFetcher(FETCH_CONFIG, membership::getPolicy, membership, networkLoops, process);
-        ClusterFetcher fetcher = ClusterFetcher.start(
-                new PeerConfig(host.getAddress(), PEER_PORT, null, FETCH_CONFIG.cacheBytes()),
+        EngineLayer engineLayer = new EngineLayer(
                 membership,
-                LocalFetcher.of(podFetcher),
-                this::encodeLoad,
-                networkLoops,
-                workers,
-                process);
-        QueryEngine engine = new QueryEngine(ENGINE_CONFIG, fetcher, process, () -> queryLoop, workers);
+                new EngineLayer.Config(
+                        FETCH_CONFIG.withThresholds(cluster.thresholds), ENGINE_CONFIG, host.getAddress(), null),
+                threads,
+                process,
+                new ResourceStack());
         readiness = new Readiness(membership, () -> true, () -> true);
-        LoadSources loadSources = new LoadSources(
-                List.of(queryLoop),
-                Map.of("network_loops", ImmutableList.copyOf(networkLoops)),
-                fetcher::getPeerLoads,
-                podFetcher::getBacklogDelayNanos,
-                engine.getStatistics()::getParserWaitNanos,
-                podFetcher::getBacklogExtent,
-                () -> fetcher.countPoolDelayedQueries() + engine.getStatistics().getPermitWaitingCount(),
-                () -> (double) engine.getStatistics().getRetainedBytes() / ENGINE_CONFIG.maxTotalMemoryBytes());
         admission = new AdmissionController(
-                loadSources, 1, new Machine(CORE_COUNT, createCpuMonitor(), process, process.createThread(), random));
+                engineLayer.createLoadSources(),
+                1,
+                new Machine(CORE_COUNT, createCpuMonitor(), process, process.createThread(), random));
+        engineLayer.attachAdmission(admission, readiness::isReady);
         admission.addLoadListener(member, membership::reportLoads);
 
         ClusterAccess access = new ClusterAccess(
@@ -121,15 +105,14 @@ final class SimulatedNode {
         localQueries = new LocalQueries(LogStoreConfig.DEFAULT_RETENTION, 64 * MIB, process);
         launcher = new QueryLauncher(
                 access,
-                engine,
+                engineLayer.getEngine(),
                 admission,
                 localQueries,
                 new QueryRecorder(new CompositeMeterRegistry(), LoggerFactory.getLogger(QueryRecorder.class)),
                 workers);
         directory = new QueryDirectory(access, localQueries, launcher, workers);
         startPartitionDetector();
-        membership.monitorRoutes(podFetcher.getRouteMonitor());
-        membership.joinCluster(podFetcher::stopUnauthorizedSends);
+        engineLayer.joinCluster(membership);
     }
 
     /** Fails with {@code unavailable} or {@code busy} as the API would. */
@@ -154,10 +137,6 @@ final class SimulatedNode {
                 .handOverPods()
                 .thenCompose(unused -> membership.leaveCluster())
                 .thenRun(process::kill);
-    }
-
-    private byte[] encodeLoad() {
-        return readiness.isReady() ? admission.getLoadReport().encodeBytes() : LoadReport.encodeNotReady();
     }
 
     private DoubleUnaryOperator createCpuMonitor() {
