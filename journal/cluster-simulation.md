@@ -5,7 +5,7 @@ The separate simulations replace the HTTP transport, where every [violation of t
 real processes reach that code, but cannot repeat a failure.
 
 ## Design
-`ClusterSimulationTest` runs three to five nodes, an HTTP/1.1 and an HTTP/2 pod server and about 240 clients on one thread, through 30 s
+`ClusterSimulationTest` runs three to five nodes, two or six pod servers (half HTTP/1.1, half HTTP/2) and about 240 clients on one thread, through 30 s
 of load and overlapping faults. The engine, fetcher, HTTP client, peer transport, membership, admission and query directory are the
 production classes. TCP is a model with a congestion window, retransmission, `TCP_USER_TIMEOUT` and buffers that outlive a reset.
 ZooKeeper and BookKeeper are in-memory stores across the simulated network. The HTTP API, TLS and DNS are left out.
@@ -15,6 +15,21 @@ ordered sets instead of identity hashes, ids per node instead of per JVM, and no
 occupancy relative to `Runtime.maxMemory()`, so a trace depends on the heap size. Under the parallel collector, traces differed.
 
 No older simulation is wholly replaced. A task is atomic here, so only `RandomFaultTest` pauses between a permit check and its write.
+
+## Covering a busy node
+The simulation first assembled its node by hand, without the credential layer or separate peer loops, and its peak demand of 1,572 documents a second was
+below the thresholds of selective caching and origin spreading. Most of the code that runs at full load was therefore never simulated.
+More load would have cost minutes per seed. Instead the node is now `EngineLayer` on `EngineThreads`' layout, and a seed sets each of the three `DemandThresholds` to
+its default, to 0, or to a value that the load crosses in both directions. A low threshold alone did not suffice for spreading: with two origins, pods are hashed to the
+loops from the start. Half of the seeds therefore have six servers.
+
+| Seeds 0 to 11 of `keepsPromises`, with temporary counters | Before | After |
+| --- | --- | --- |
+| Ticks that batch | 1,041 of 304,689 (0.3%) | 904,155 of 1,038,893 (87%; a batching loop also ticks more often) |
+| Responses that selective caching did not store | 0 | 24,743 |
+| Origins spread | 0 | 88 |
+
+Seed numbers below refer to the code of their time, since any new draw changes every later one.
 
 ## Defects put back
 Each was put back alone, and seeds ran from 0 until the pod limit broke.
