@@ -9,6 +9,7 @@ import { startDemoCluster } from "./demo-cluster.js";
 import { PREFIX, TestPod } from "./test-pod.js";
 
 const POD_TOKEN = "pod-token";
+const POD_CREDENTIAL = { type: "bearer", token: POD_TOKEN, expiresAt: "9999-12-31T23:59:59Z" } as const;
 
 const cluster = await startDemoCluster();
 const pod = new TestPod();
@@ -22,7 +23,7 @@ function streamNames(directory: string) {
   const releaseDocument = pod.putBlockedDocument(`/${directory}/more`, '<#a> :name "a" . <#c> :name "c" .');
   const stream = client.streamQuery({
     query: `${PREFIX}SELECT ?name { <${pod.url}/${directory}/list> :item ?item . ?item :name ?name } ORDER BY ?name`,
-    podCredential: { type: "bearer", token: POD_TOKEN },
+    podCredential: POD_CREDENTIAL,
     timeoutMs: 120_000,
     fetchTimeoutMs: 120_000,
   });

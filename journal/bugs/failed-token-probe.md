@@ -11,3 +11,5 @@
 **Cost.** While that one document cannot be read, a dead link makes the answer partial although the token is valid.
 
 **Test.** `OpaqueTokenTest.trustsNoRefusalWhileTheTestOfTheTokenFails`, which failed without the fix.
+
+The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).

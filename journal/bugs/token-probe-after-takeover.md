@@ -11,3 +11,5 @@
 **Cost.** One decoded URL for each such document.
 
 **Tests.** `RecoveryTest.reportsRestoredCredentialedDocumentsToTheFetcher` and `OpaqueTokenTest.testsTheTokenOnADocumentThatWasReadBeforeATakeover`. Both failed without the fix.
+
+The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).

@@ -13,3 +13,5 @@
 are `credential_rejected`, which is an error for a required one.
 
 **Tests.** `OpaqueTokenTest.repeatsATestOfTheTokenThatFailedOnce`, which failed without the fix. Only the second script shows the shared test.
+
+The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).

@@ -1,10 +1,9 @@
-# Tests of tokens that are no JWTs can saturate a shared pod (open)
+# Tests of tokens that are no JWTs can saturate a shared pod
 
-**Found by** an independent test of the fixes, run by a model: `credentials-token-probes-saturate-shared-pod`. [The fix for such tokens](opaque-token-expiry.md) caused it.
+**Found by** an independent test of the fixes, run by a model: `credentials-token-probes-saturate-shared-pod`. [The first fix for such tokens](opaque-token-expiry.md#failed-attempt-probing) caused it.
 
 **Symptom.** Seven users a second read one private document of a shared pod, and meet a dead link. The pod gets 281 requests instead of 140, and 78 and 98 of 140 queries are `partial` after 10 s. 0.2.0 completes all.
 
 **Cause.** Each query reads that document again after the 404. The request carries the user's token, so users cannot share it.
 
-**State.** No fix was tried. Without the second request, a dead link cannot be told from an expired token, and the answer can be `complete` without its private documents. That is worse than an answer
-that is labelled partial, so the test stays. Tokens with `exp` and client credentials need none.
+**Fix.** The probe is gone, since the caller now [states the expiry](opaque-token-expiry.md).

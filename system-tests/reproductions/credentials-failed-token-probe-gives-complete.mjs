@@ -9,10 +9,12 @@ const EXPIRY_INDEX = 3;
 await h.runScenario(async () => {
   const origin = h.getPodOrigin();
   let isExpired = false;
+  let expiryMs = Infinity;
   let isAliceDown = false;
   const server = await h.startServer(origin, async (request, response) => {
     const [, pod, name] = request.url.split('/');
     const index = Number(name);
+    if (index === EXPIRY_INDEX) await h.sleep(expiryMs + 10 - Date.now());
     isExpired ||= index === EXPIRY_INDEX;
     isAliceDown ||= !h.IS_CONTROL && index === 1;
     if (pod === 'alice' && isAliceDown) return response.writeHead(503).end();
@@ -22,8 +24,10 @@ await h.runScenario(async () => {
     return h.sendTurtle(response, `<#it> <urn:x:value> ${index} ; <urn:x:next> <${index + 1}#it> .`);
   });
   const [node] = (await h.startCluster()).nodes;
+  expiryMs = Date.now() + 6000;
   const { rows, end } = await h.runQuery(node, {
-    query: `SELECT ?value { <${origin}/alice/card#it> <urn:x:next>*/<urn:x:value> ?value }`, podCredential: { type: 'bearer', token: 'opaque' } });
+    query: `SELECT ?value { <${origin}/alice/card#it> <urn:x:next>*/<urn:x:value> ?value }`, fetchTimeoutMs: 10_000, timeoutMs: 30_000,
+    podCredential: { type: 'bearer', token: 'opaque', expiresAt: new Date(expiryMs).toISOString() } });
   console.log(end.status, JSON.stringify(end.reasons), server.arrivals.map(arrival => arrival.url + (arrival.headers.authorization ? '' : ' (anonymous)')).join(', '));
   if (rows.length !== EXPIRY_INDEX) throw new Error(`${rows.length} rows, expected ${EXPIRY_INDEX}`);
   return end.status === 'complete' ? [`complete with ${rows.length} of ${DOCUMENT_COUNT} rows`] : [];

@@ -16,7 +16,7 @@ await h.runScenario(async () => {
   });
   const [node] = (await h.startCluster()).nodes;
   const { end, failure, rows, text } = await h.runQuery(node, {
-    query: `SELECT ?value { <${origin}/alice/card#it> <urn:x:value> ?value }`, required: '<urn:x:blocks>', podCredential: { type: 'bearer', token: 'opaque' } });
+    query: `SELECT ?value { <${origin}/alice/card#it> <urn:x:value> ?value }`, required: '<urn:x:blocks>', podCredential: { type: 'bearer', token: 'opaque', expiresAt: h.MAX_EXPIRY } });
   if (!end && !failure) throw new Error(`expected an end or error event, got ${text}`);
   console.log(end?.status ?? JSON.stringify(failure), `${rows.length} rows;`, requests.join(', '));
   return failure ? [`the query failed with ${failure.code}`] : [];

@@ -10,17 +10,19 @@ const EXPIRY_INDEX = 3;
 await h.runScenario(async () => {
   const origin = h.getPodOrigin();
   let isExpired = false;
+  let expiryMs = Infinity;
   const server = await h.startServer(origin, async (request, response) => {
     const index = Number(request.url.split('/').at(-1));
-    if (index === EXPIRY_INDEX && !isExpired) await h.sleep(1500);
+    if (index === EXPIRY_INDEX && !isExpired) await h.sleep(expiryMs + 10 - Date.now());
     isExpired ||= index === EXPIRY_INDEX;
     return !isExpired && request.headers.authorization === 'Bearer opaque' && index < DOCUMENT_COUNT
       ? h.sendTurtle(response, `<#it> <urn:x:value> ${index} ; <urn:x:next> <${index + 1}#it> .`, { 'cache-control': 'private' })
       : response.writeHead(404).end();
   });
   const { nodes } = await h.startCluster();
-  const podCredential = { type: 'bearer', token: 'opaque' };
-  const first = await h.runQuery(nodes[0], { query: `SELECT ?value { <${origin}/alice/0#it> <urn:x:next>*/<urn:x:value> ?value }`, podCredential }, {
+  expiryMs = Date.now() + 5000;
+  const podCredential = { type: 'bearer', token: 'opaque', expiresAt: new Date(expiryMs).toISOString() };
+  const first = await h.runQuery(nodes[0], { query: `SELECT ?value { <${origin}/alice/0#it> <urn:x:next>*/<urn:x:value> ?value }`, podCredential, fetchTimeoutMs: 10_000, timeoutMs: 30_000 }, {
     onEvent: event => { if (!h.IS_CONTROL && event.type === 'row' && event.offset === EXPIRY_INDEX - 1) process.kill(nodes[0].pid, 'SIGKILL'); } });
   if (first.rows.length !== EXPIRY_INDEX || Boolean(first.end) !== h.IS_CONTROL) throw new Error(`unexpected first stream: ${first.text}`);
   await h.waitUntil(() => isExpired, 10_000, 'the token to expire');

@@ -17,7 +17,7 @@ await h.runScenario(async () => {
   });
   const [node] = (await h.startCluster({ origins: [slowOrigin, fastOrigin] })).nodes;
   const { end, text, durationMs } = await h.runQuery(node, {
-    query: `SELECT ?value { <${slowOrigin}/alice/card#it> <urn:x:next>*/<urn:x:value> ?value }`, podCredential: { type: 'bearer', token } });
+    query: `SELECT ?value { <${slowOrigin}/alice/card#it> <urn:x:next>*/<urn:x:value> ?value }`, podCredential: { type: 'bearer', token, expiresAt: h.MAX_EXPIRY } });
   if (!end) throw new Error(`expected an end event, got ${text}`);
   console.log(`${end.status} ${JSON.stringify(end.reasons)} after ${Math.round(durationMs)} ms, ${server.arrivals.length} requests for the private document`);
   return end.status === 'complete' ? [] : [`partial after ${Math.round(durationMs)} ms, although every request was answered`];

@@ -17,7 +17,7 @@ await h.runScenario(async () => {
   const { nodes } = await h.startCluster();
   const submitQuery = (pod, index) => h.runQuery(nodes[index % nodes.length], {
     query: `SELECT ?value { <${origin}/${pod}/news#it> <urn:x:next>?/<urn:x:value> ?value }`,
-    podCredential: { type: 'bearer', token: h.IS_CONTROL ? issuer.mintToken(`${origin}/user${index}/card#me`) : `opaque-${index}` } });
+    podCredential: { type: 'bearer', token: h.IS_CONTROL ? issuer.mintToken(`${origin}/user${index}/card#me`) : `opaque-${index}`, expiresAt: h.MAX_EXPIRY } });
   for (const index of nodes.keys()) await submitQuery('warm', index);
 
   const queries = [];

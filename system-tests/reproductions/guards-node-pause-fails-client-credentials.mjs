@@ -17,7 +17,7 @@ await h.runScenario(async () => {
   const node = cluster.nodes[0];
   const seeds = g.createRange(30, index => `${origin}/pod${index}/profile`);
   const createCredential = clientId => h.IS_CONTROL
-    ? { type: 'dpop', token: clientId, privateJwk: g.generateKey().privateJwk } : { type: 'client_credentials', issuer, clientId, clientSecret: 'secret' };
+    ? { type: 'dpop', token: clientId, privateJwk: g.generateKey().privateJwk, expiresAt: h.MAX_EXPIRY } : { type: 'client_credentials', issuer, clientId, clientSecret: 'secret' };
   await h.runQuery(node, g.createRequest(seeds, { podCredential: createCredential('warm-up') }));
 
   const violations = [];

@@ -10,9 +10,11 @@ await h.runScenario(async () => {
     ? h.sendTurtle(response, '<#it> <urn:x:value> "private" .', { 'cache-control': 'private' })
     : response.writeHead(404, { vary: 'Authorization' }).end());
   const [node] = (await h.startCluster({ nodeCount: 1 })).nodes;
-  const submitQuery = token => h.runQuery(node, g.createRequest([`${origin}/alice/notes`], { podCredential: { type: 'bearer', token } }));
+  const submitQuery = (token, expiresAt) => h.runQuery(node, g.createRequest([`${origin}/alice/notes`], { podCredential: { type: 'bearer', token, expiresAt } }));
 
-  if ((await submitQuery('valid')).rows.length !== 1) throw new Error('the valid token reads nothing');
-  const { end } = await submitQuery(expiredToken);
+  if ((await submitQuery('valid', h.MAX_EXPIRY)).rows.length !== 1) throw new Error('the valid token reads nothing');
+  const { status, json } = await submitQuery(expiredToken);
+  if (!h.IS_CONTROL && !(status === 400 && json.detail.includes('podCredential.expiresAt'))) return [`HTTP ${status} without expiresAt, expected 400`];
+  const { end } = await submitQuery(expiredToken, new Date(Date.now() - 60_000).toISOString());
   return end.status === 'complete' ? [`complete, with the private document as ${end.counts.absent} absent`] : [];
 });

@@ -30,10 +30,7 @@ public final class TokenClaims {
 
     /** Returns the claims of the token in {@code credential}, or none if it has no token. */
     public static TokenClaims parseCredential(@Nullable PodCredential credential) {
-        if (credential instanceof PodCredential.Bearer bearer) {
-            return parseToken(bearer.token());
-        }
-        return parseToken(credential instanceof PodCredential.Dpop dpop ? dpop.token() : "");
+        return parseToken(credential instanceof PodCredential.Token token ? token.token() : "");
     }
 
     /** Returns whether the credentials are JWTs of different users, or name different clients. */

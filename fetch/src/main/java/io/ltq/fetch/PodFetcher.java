@@ -9,7 +9,6 @@ import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialRegistry;
-import io.ltq.fetch.credential.OpaqueTokenFetcher;
 import io.ltq.fetch.http.ClientResources;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.ConnectorRouteMonitor;
@@ -84,9 +83,8 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
             router.addLoop(new FetchLoop(router.getLoops().size(), eventLoop, connector, shared));
         }
         credentials = new CredentialRegistry(timeSource);
-        queryFetcher = new OpaqueTokenFetcher(
-                new ClientCredentialsFetcher((context, listener) -> openSession(context, listener, null), timeSource),
-                timeSource);
+        queryFetcher =
+                new ClientCredentialsFetcher((context, listener) -> openSession(context, listener, null), timeSource);
         routeMonitor = new ConnectorRouteMonitor(connectors.get(0), router::getLocator);
         router.getLoops().forEach(FetchLoop::startTicks);
     }

@@ -125,7 +125,8 @@ class BoundCredentialTest extends LoopbackFixture {
         TestServer pod = startServer(Protocol.HTTP_1, Call::sendTurtle);
         PodCredential credential = new PodCredential.Dpop(
                 "token",
-                new ECKeyGenerator(Curve.P_256).generate().toPublicJWK().toJSONObject());
+                new ECKeyGenerator(Curve.P_256).generate().toPublicJWK().toJSONObject(),
+                PodCredential.MAX_EXPIRY);
 
         assertThatThrownBy(() -> CredentialRegistry.validateCredential(credential))
                 .hasMessageContaining("privateJwk");
@@ -205,8 +206,7 @@ class BoundCredentialTest extends LoopbackFixture {
             PodCredential.Dpop token = new PodCredential.Dpop(
                     "token-" + index, new ECKeyGenerator(Curve.P_256).generate().toJSONObject());
             results.addAll(startQuery(
-                    List.of(pod.getOrigin() + "/a/doc"),
-                    new PodCredential.IssuedToken(token, "ab".repeat(32), Long.MAX_VALUE)));
+                    List.of(pod.getOrigin() + "/a/doc"), new PodCredential.IssuedToken(token, "ab".repeat(32))));
         }
         await().until(() -> sessions.stream().allMatch(session -> session.getFaultDelayNanos() > 0));
 
@@ -227,12 +227,11 @@ class BoundCredentialTest extends LoopbackFixture {
         authority = (shard, nowNanos) -> PermitGrant.ALL.limitPermits(permitCount.get());
         List<CompletableFuture<FetchResult>> results = startQuery(
                 List.of(pod.getOrigin() + "/a/doc"),
-                new PodCredential.IssuedToken(new PodCredential.Dpop("old", key), clientHash, Long.MAX_VALUE));
+                new PodCredential.IssuedToken(new PodCredential.Dpop("old", key), clientHash));
         await().until(() -> sessions.get(0).getFaultDelayNanos() > 0);
 
         sessions.get(0)
-                .updateCredential(new PodCredential.IssuedToken(
-                        new PodCredential.Dpop("fresh", key), clientHash, Long.MAX_VALUE));
+                .updateCredential(new PodCredential.IssuedToken(new PodCredential.Dpop("fresh", key), clientHash));
         permitCount.set(SendAuthority.POD_PERMIT_COUNT);
 
         assertThat(getBodyText(results.get(0).join())).isEqualTo("DPoP fresh");
@@ -240,8 +239,8 @@ class BoundCredentialTest extends LoopbackFixture {
 
     @Test
     void readsNoIssuedTokenFromJson() {
-        byte[] json = Json.encodeValue(new PodCredential.IssuedToken(
-                new PodCredential.Dpop("token", Map.of("kty", "EC")), "ab".repeat(32), Long.MAX_VALUE));
+        byte[] json = Json.encodeValue(
+                new PodCredential.IssuedToken(new PodCredential.Dpop("token", Map.of("kty", "EC")), "ab".repeat(32)));
 
         assertThatThrownBy(() -> Json.decodeValue(json, PodCredential.class))
                 .hasCauseInstanceOf(InvalidTypeIdException.class);

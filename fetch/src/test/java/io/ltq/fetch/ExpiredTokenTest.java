@@ -14,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,52 @@ class ExpiredTokenTest extends LoopbackFixture {
         sessions.get(0).updateCredential(new PodCredential.Bearer("fresh"));
 
         assertThat(result.join()).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 401, 403, 404})
+    void usesNoResponseToAnOpaqueTokenAfterExpiresAt(int status) {
+        TestServer pod = startServer(Protocol.HTTP_1, call -> call.sendStatus(status));
+
+        FetchResult result =
+                fetchDocument(pod.getOrigin() + "/a/doc", new PodCredential.Bearer("opaque", now.minusSeconds(60)));
+
+        assertMissed(result, Reason.CREDENTIAL_REJECTED, "expired at " + now.minusSeconds(60));
+    }
+
+    @Test
+    void acceptsADeadLinkAfterOneRequestBeforeExpiresAt() {
+        TestServer pod = startServer(Protocol.HTTP_1, call -> call.sendStatus(404));
+
+        FetchResult result =
+                fetchDocument(pod.getOrigin() + "/a/doc", new PodCredential.Bearer("opaque", PodCredential.MAX_EXPIRY));
+
+        assertThat(result).isEqualTo(new FetchResult.Absent(404));
+        assertThat(pod.calls).hasSize(1);
+    }
+
+    @Test
+    void readsTheDocumentOnceExpiresAtOfTheSameTokenIsExtended() {
+        TestServer pod = startServer(Protocol.HTTP_1, call -> call.sendStatus(200));
+        CompletableFuture<FetchResult> result = startQuery(
+                        List.of(pod.getOrigin() + "/a/doc"), new PodCredential.Bearer("opaque", now))
+                .get(0);
+        await().until(() -> !pod.calls.isEmpty());
+
+        sessions.get(0).updateCredential(new PodCredential.Bearer("opaque", now.plusSeconds(600)));
+
+        assertThat(result.join()).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 403, 404})
+    void usesNoResponseThatReportsAnInvalidToken(int status) {
+        TestServer pod = startServer(
+                Protocol.HTTP_1, call -> call.sendStatus(status, "www-authenticate", "Bearer error=\"invalid_token\""));
+
+        FetchResult result = fetchDocument(pod.getOrigin() + "/a/doc", createBearer(now.plusSeconds(600)));
+
+        assertMissed(result, Reason.CREDENTIAL_REJECTED, "invalid_token");
     }
 
     private static String formatDate(Instant time) {

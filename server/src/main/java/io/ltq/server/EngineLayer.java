@@ -12,7 +12,6 @@ import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.credential.ClientCredentialsFetcher;
-import io.ltq.fetch.credential.OpaqueTokenFetcher;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
@@ -83,7 +82,7 @@ public final class EngineLayer {
         engineConfig = config.engine();
         engine = new QueryEngine(
                 engineConfig,
-                new OpaqueTokenFetcher(new ClientCredentialsFetcher(fetcher, time), time),
+                new ClientCredentialsFetcher(fetcher, time),
                 time,
                 () -> admission.join().controller().selectEventLoop(),
                 threads.parsers());

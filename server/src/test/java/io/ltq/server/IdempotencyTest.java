@@ -70,19 +70,24 @@ class IdempotencyTest {
 
     @Test
     void takesOverQueryOfLostNodeWithNewCredential() {
-        QueryRequest.Builder request = selectValues("3", "held").setPodCredential(new PodCredential.Bearer("first"));
+        QueryRequest.Builder request =
+                selectValues("3", "held").setPodCredential(new PodCredential.Bearer("first", PodCredential.MAX_EXPIRY));
         OpenStream stream = client.startQuery(request, HEADER, key);
         stream.awaitEvent("row");
         cluster.members.remove(nodes.get(0).member());
 
         OpenStream repeated = nodes.get(1)
                 .client()
-                .startQuery(request.setPodCredential(new PodCredential.Bearer("second")), HEADER, key);
+                .startQuery(
+                        request.setPodCredential(new PodCredential.Bearer("second", PodCredential.MAX_EXPIRY)),
+                        HEADER,
+                        key);
 
         assertThat(repeated.path()).isEqualTo(stream.path());
         assertThat(repeated.awaitEvent("row").path("offset").asInt()).isZero();
         assertThat(cluster.getClaimCount(stream.getQueryId())).isOne();
-        assertThat(cluster.pods.contexts.get(1).credential()).isEqualTo(new PodCredential.Bearer("second"));
+        assertThat(cluster.pods.contexts.get(1).credential())
+                .isEqualTo(new PodCredential.Bearer("second", PodCredential.MAX_EXPIRY));
     }
 
     @Test

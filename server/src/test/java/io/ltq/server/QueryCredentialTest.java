@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a query's credential guards its results and is renewed. */
 class QueryCredentialTest {
-    private static final PodCredential FIRST = new PodCredential.Bearer("first");
-    private static final PodCredential SECOND = new PodCredential.Bearer("second");
+    private static final PodCredential FIRST = new PodCredential.Bearer("first", PodCredential.MAX_EXPIRY);
+    private static final PodCredential SECOND = new PodCredential.Bearer("second", PodCredential.MAX_EXPIRY);
 
     @AutoClose
     private final TestCluster cluster = new TestCluster();
@@ -164,7 +164,8 @@ class QueryCredentialTest {
                         formatJson(FIRST))
                 .getHeader("Location");
 
-        for (PodCredential credential : List.of(FIRST, SECOND, new PodCredential.Bearer("other"))) {
+        for (PodCredential credential :
+                List.of(FIRST, SECOND, new PodCredential.Bearer("other", PodCredential.MAX_EXPIRY))) {
             boolean isOwner = credential.equals(FIRST) || credential.equals(SECOND);
             assertThat(client.get(path, PodCredential.HEADER_NAME, formatJson(credential))
                             .status())
@@ -266,8 +267,10 @@ class QueryCredentialTest {
     @ValueSource(booleans = {false, true})
     void separatesUsersWhoseTokensShareAKey(boolean isOpaque) {
         Map<String, Object> key = FakeIssuer.generateKey().toJSONObject();
-        PodCredential alice = new PodCredential.Dpop(isOpaque ? "alice" : cluster.issuer.mintToken("alice"), key);
-        PodCredential bob = new PodCredential.Dpop(isOpaque ? "bob" : cluster.issuer.mintToken("bob"), key);
+        PodCredential alice = new PodCredential.Dpop(
+                isOpaque ? "alice" : cluster.issuer.mintToken("alice"), key, PodCredential.MAX_EXPIRY);
+        PodCredential bob = new PodCredential.Dpop(
+                isOpaque ? "bob" : cluster.issuer.mintToken("bob"), key, PodCredential.MAX_EXPIRY);
         ApiClient client = executor.client().withToken(null);
 
         String path = client.runQuery(selectValues("3").setPodCredential(alice)).getHeader("Location");
@@ -343,6 +346,73 @@ class QueryCredentialTest {
         executor.client()
                 .send("POST", "/v1/queries", "{\"query\": \"ASK {}\", \"podCredential\": " + credential + "}")
                 .assertProblem(ErrorCode.INVALID_REQUEST, "podCredential." + fieldName + " must have at most");
+    }
+
+    @Test
+    void refusesATokenWithUnknownExpiry() {
+        Map<String, Object> key = FakeIssuer.generateKey().toJSONObject();
+        String path = executor.client().startHeldQuery(FIRST).path();
+
+        for (PodCredential credential : List.of(
+                new PodCredential.Bearer("opaque"),
+                new PodCredential.Dpop("opaque", key),
+                new PodCredential.Bearer(cluster.issuer.signClaims(claims -> claims.expirationTime(null))))) {
+            peer.client()
+                    .runQuery(selectValues("3").setPodCredential(credential))
+                    .assertProblem(ErrorCode.INVALID_REQUEST, "podCredential.expiresAt is required");
+            peer.client()
+                    .send("POST", path + "/results", formatResume(credential))
+                    .assertProblem(ErrorCode.INVALID_REQUEST, "podCredential.expiresAt is required");
+        }
+
+        assertThat(cluster.pods.updatedCredentials).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2100-01-31T12:00:00Z", "2100-01-31t13:30:00.000+01:30", "2100-01-31 12:00:00-00:00"})
+    void passesExpiresAtToTheFetcher(String expiresAt) {
+        submitWithExpiry('"' + expiresAt + '"');
+
+        assertThat(cluster.pods.contexts.get(0).credential())
+                .isEqualTo(new PodCredential.Bearer("opaque", Instant.parse("2100-01-31T12:00:00Z")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4102444800", "\"\"", "\"2100-01-31T12:00:00\"", "\"+999999999-01-31T12:00:00Z\"", "{}"})
+    void refusesMalformedExpiresAt(String json) {
+        submitWithExpiry(json).assertProblem(ErrorCode.INVALID_REQUEST, "podCredential.expiresAt must be");
+    }
+
+    @Test
+    void keepsTheOpaqueTokenThatExpiresLast() {
+        Instant now = Instant.now();
+        PodCredential.Bearer first = new PodCredential.Bearer("first", now.plusSeconds(600));
+        PodCredential extended = first.withExpiresAt(now.plusSeconds(1200));
+        String path = executor.client().withToken(null).startHeldQuery(first).path();
+        String queryId = path.substring(path.lastIndexOf('/') + 1);
+
+        for (PodCredential credential : List.of(extended, first)) {
+            anonymousClient.resumeQuery(queryId, 3, credential).close();
+        }
+
+        assertThat(cluster.pods.updatedCredentials).containsExactly(extended);
+    }
+
+    @Test
+    void recognizesTheOwnerThatVersion030LoggedForAnOpaqueToken() {
+        String loggedOwner =
+                "credential " + Hashing.sha256().hashString("{\"type\":\"bearer\",\"token\":\"first\"}", UTF_8);
+
+        assertThat(Identity.ANONYMOUS.bindTo(FIRST).owner()).isEqualTo(loggedOwner);
+    }
+
+    private ApiClient.Reply submitWithExpiry(String json) {
+        String body = Json.MAPPER
+                .valueToTree(selectValues("3").setPodCredential(FIRST).build())
+                .toString()
+                .replace("\"first\"", "\"opaque\"")
+                .replace('"' + PodCredential.MAX_EXPIRY.toString() + '"', json);
+        return executor.client().send("POST", "/v1/queries", body);
     }
 
     private PodCredential createBearer(Instant issuedAt, Instant expiresAt) {

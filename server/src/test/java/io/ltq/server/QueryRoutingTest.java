@@ -224,7 +224,8 @@ class QueryRoutingTest {
 
     @Test
     void requiresThePodCredentialForATakeover() {
-        OpenStream stream = executor.client().startHeldQuery(new PodCredential.Bearer("first"));
+        OpenStream stream =
+                executor.client().startHeldQuery(new PodCredential.Bearer("first", PodCredential.MAX_EXPIRY));
         cluster.members.remove(executor.member());
         peer.client().get(stream.path() + "/results").assertProblem(ErrorCode.INVALID_REQUEST, "podCredential");
         cluster.pods.releaseHeldDocument();
@@ -232,11 +233,12 @@ class QueryRoutingTest {
                 .send(
                         "POST",
                         stream.path() + "/results?offset=3",
-                        "{\"podCredential\": {\"type\": \"bearer\", \"token\": \"second\"}}"));
+                        "{\"podCredential\": {\"type\": \"bearer\", \"token\": \"second\", \"expiresAt\": \""
+                                + PodCredential.MAX_EXPIRY + "\"}}"));
         assertThat(cluster.pods.contexts)
                 .last()
                 .extracting(FetchContext::credential)
-                .isEqualTo(new PodCredential.Bearer("second"));
+                .isEqualTo(new PodCredential.Bearer("second", PodCredential.MAX_EXPIRY));
     }
 
     @Test

@@ -26,7 +26,8 @@ final class ServerOptions {
     @Option(
             names = "--token-file",
             paramLabel = "FILE",
-            description = "A file with the user's bearer token (default: the variable LTQ_TOKEN).")
+            description =
+                    "A file with the user's bearer token, a JWT (default: the variable LTQ_TOKEN). Any other token needs --credential-file with expiresAt.")
     private @Nullable Path tokenFile;
 
     @Option(

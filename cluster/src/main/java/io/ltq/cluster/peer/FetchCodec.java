@@ -111,12 +111,11 @@ final class FetchCodec {
     static void writeCredential(ByteBuf output, @Nullable PodCredential credential) {
         if (credential == null) {
             output.writeByte(NO_CREDENTIAL);
-        } else if (credential instanceof PodCredential.Bearer bearer) {
+        } else if (credential instanceof PodCredential.Bearer bearer && bearer.expiresAt() == null) {
             Frames.writeString(output.writeByte(BEARER_CREDENTIAL), bearer.token());
         } else if (credential instanceof PodCredential.IssuedToken issued) {
             Frames.writeJson(output.writeByte(ISSUED_CREDENTIAL), issued.dpop());
             Frames.writeString(output, issued.clientHash());
-            output.writeLong(issued.expiryMillis());
         } else {
             Frames.writeJson(output.writeByte(JSON_CREDENTIAL), credential);
         }
@@ -128,7 +127,7 @@ final class FetchCodec {
             case BEARER_CREDENTIAL -> new PodCredential.Bearer(Frames.readString(input));
             case ISSUED_CREDENTIAL ->
                 new PodCredential.IssuedToken(
-                        Frames.readJson(input, PodCredential.Dpop.class), Frames.readString(input), input.readLong());
+                        Frames.readJson(input, PodCredential.Dpop.class), Frames.readString(input));
             default -> Frames.readJson(input, PodCredential.class);
         };
     }

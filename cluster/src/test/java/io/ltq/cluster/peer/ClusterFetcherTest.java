@@ -26,6 +26,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -243,7 +244,7 @@ class ClusterFetcherTest {
         startNodes(null);
         FetchSession session = openSession(60);
         PodCredential second = new PodCredential.Bearer("second");
-        PodCredential third = new PodCredential.Bearer("third");
+        PodCredential third = new PodCredential.Bearer("third", Instant.ofEpochMilli(3));
 
         session.updateCredential(second);
         sendRequest(session);
@@ -252,7 +253,8 @@ class ClusterFetcherTest {
 
         waitUntil(() -> ownerPods.updatedCredentials.contains(third));
 
-        PodCredential issued = new PodCredential.IssuedToken(new PodCredential.Dpop("t", Map.of("kty", "EC")), "ab", 7);
+        PodCredential issued = new PodCredential.IssuedToken(
+                new PodCredential.Dpop("t", Map.of("kty", "EC"), Instant.ofEpochMilli(7)), "ab");
         session.updateCredential(issued);
 
         waitUntil(() -> ownerPods.updatedCredentials.contains(issued));

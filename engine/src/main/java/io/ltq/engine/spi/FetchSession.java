@@ -12,9 +12,6 @@ public interface FetchSession extends AutoCloseable {
      */
     void requestDocument(int requestId, String url, FetchPriority priority);
 
-    /** Reports a document that the query read with its credential before a takeover, so that a fetcher may test that credential on it. */
-    default void recordRestoredRead(String url) {}
-
     /** Describes the links of the next document to be requested, so that a fetcher may start on them early. */
     default void hintLinks(LinkHint hint) {}
 

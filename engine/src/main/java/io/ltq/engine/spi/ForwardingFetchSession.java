@@ -16,11 +16,6 @@ public abstract class ForwardingFetchSession implements FetchSession {
     }
 
     @Override
-    public void recordRestoredRead(String url) {
-        delegate.recordRestoredRead(url);
-    }
-
-    @Override
     public void hintLinks(LinkHint hint) {
         delegate.hintLinks(hint);
     }

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal;
 
-import io.ltq.api.Access;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;
@@ -405,9 +404,6 @@ public final class Traversal {
         PinnedDocument pinned = pinnedByUrlTerm.remove(document.getUrlTerm());
         frontier.chargeRestoredDocument();
         Derivations.markRestored(document);
-        if (pinned.outcome() instanceof DocumentOutcome.Read read && read.access() == Access.CREDENTIALED) {
-            loader.recordRestoredRead(document.getUrlTerm());
-        }
         settleDocument(document, pinned.outcome(), pinned.triples());
     }
 

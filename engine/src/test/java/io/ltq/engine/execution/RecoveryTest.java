@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ltq.api.Access;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -18,8 +17,6 @@ import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchResult;
-import io.ltq.engine.spi.ForwardingFetchSession;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,27 +93,6 @@ class RecoveryTest {
         assertThat(web.getRequestedPaths()).containsExactly("slow");
         assertThat(Simulation.getEnd(query).status()).isEqualTo(Completeness.COMPLETE);
         assertThat(query.getRow(1).bindings()).isEqualTo(query.getRow(0).bindings());
-    }
-
-    @Test
-    void reportsRestoredCredentialedDocumentsToTheFetcher() {
-        FetchResult.Fetched fast = (FetchResult.Fetched) SimulatedWeb.createTurtle("<fast> :name 'Fast' .");
-        web.putResponse(
-                "fast",
-                new FetchResult.Fetched(fast.body(), fast.contentType(), fast.sha256(), Access.CREDENTIALED, 0, 0, 0));
-        SimulatedLog log = interruptQuery(Simulation.createRequest(NAMES_QUERY));
-        List<String> reportedUrls = new ArrayList<>();
-        QueryEngine successor = engine.withSessionDecorator(session -> new ForwardingFetchSession(session) {
-            @Override
-            public void recordRestoredRead(String url) {
-                reportedUrls.add(url);
-            }
-        });
-
-        QueryHandle query = simulation.awaitResult(successor.resumeQuery(log.getRecords(), Caller.ANONYMOUS, log));
-        simulation.awaitResult(query.getStopFuture());
-
-        assertThat(reportedUrls).containsExactly(SimulatedWeb.ORIGIN + "fast");
     }
 
     @Test

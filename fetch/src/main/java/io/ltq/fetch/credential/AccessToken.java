@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.nimbusds.jose.util.Base64URL;
+import io.ltq.api.PodCredential;
 import io.ltq.api.TokenClaims;
 import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.TimeSource;
@@ -15,7 +16,6 @@ import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +38,8 @@ public final class AccessToken {
     private final long expiryMillis;
     private final boolean statesExpiry;
 
-    AccessToken(String token, @Nullable ProofSigner signer) {
-        this(token, signer, Long.MAX_VALUE);
-    }
-
-    /** {@code grantExpiryMillis} applies if {@code token} has no {@code exp}. */
-    AccessToken(String token, @Nullable ProofSigner signer, long grantExpiryMillis) {
+    AccessToken(PodCredential.Token credential, @Nullable ProofSigner signer) {
+        String token = credential.token();
         this.signer = signer;
         authorization = new HeaderField(HeaderField.Name.AUTHORIZATION, (signer == null ? "Bearer " : "DPoP ") + token);
         bearerFields = List.of(authorization);
@@ -51,9 +47,8 @@ public final class AccessToken {
                 ? null
                 : Base64URL.encode(Sha256.computeHash(token.getBytes(US_ASCII))).toString();
         signedProof = null;
-        OptionalLong statedMillis = TokenClaims.parseToken(token).findExpiryMillis();
-        expiryMillis = statedMillis.orElse(grantExpiryMillis);
-        statesExpiry = statedMillis.isPresent();
+        expiryMillis = credential.findExpiryMillis().orElse(Long.MAX_VALUE);
+        statesExpiry = TokenClaims.parseToken(token).findExpiryMillis().isPresent();
     }
 
     private AccessToken(AccessToken token, SignedProof signedProof) {

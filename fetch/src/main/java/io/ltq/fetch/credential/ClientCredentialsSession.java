@@ -160,8 +160,7 @@ final class ClientCredentialsSession extends ForwardingFetchSession {
     }
 
     private void installToken(Client client, PodCredential.Dpop token) {
-        PodCredential.IssuedToken issued =
-                client.scope().bindToken(token, client.tokens().getExpiryMillis());
+        PodCredential.IssuedToken issued = client.scope().bindToken(token);
         if (!issued.equals(installedToken)) {
             installedToken = issued;
             super.updateCredential(issued);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A user's credential, ready for use toward pods.
  *
  * @param scope anonymous if the credential is withheld from every pod
- * @param tokenScope identifies the token. It differs from {@code scope} only for a token of client credentials
+ * @param tokenScope identifies the token. It differs from {@code scope} for a token with {@code expiresAt}, as those of client credentials have
  * @param bearerToken the one token of {@code tokenSource}, if that is a bearer token
  */
 public record Credential(
@@ -20,7 +20,7 @@ public record Credential(
         @Nullable AccessToken bearerToken,
         TokenSource tokenSource,
         SigningPool signingPool) {
-    /** Returns whether {@code other} is another token of the same client. */
+    /** Returns whether {@code other} is another token of the same client, or the same token with another expiry. */
     public boolean isOtherTokenOfClient(@Nullable Credential other) {
         return other != null && scope.equals(other.scope) && !tokenScope.equals(other.tokenScope);
     }

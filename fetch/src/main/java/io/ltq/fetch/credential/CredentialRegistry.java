@@ -2,6 +2,7 @@ package io.ltq.fetch.credential;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.PodCredential;
@@ -40,6 +41,12 @@ public final class CredentialRegistry {
      * @throws LtqException {@code invalid_request}, naming the field
      */
     public static void validateCredential(PodCredential credential) {
+        if (credential instanceof PodCredential.Token token
+                && token.findExpiryMillis().isEmpty()) {
+            throw new LtqException(
+                    ErrorCode.INVALID_REQUEST,
+                    "podCredential.expiresAt is required, because the token is no JWT with an exp claim; give its expiry as an RFC 3339 date-time, or 9999-12-31T23:59:59Z if it never expires");
+        }
         if (credential instanceof PodCredential.Dpop dpop) {
             ProofKey.parseKey(dpop.privateJwk()).signBytes(new byte[1]);
         } else if (credential instanceof PodCredential.ClientCredentials client) {
@@ -61,24 +68,20 @@ public final class CredentialRegistry {
         }
         CredentialScope scope = CredentialScope.of(credential);
         if (credential instanceof PodCredential.Bearer bearer) {
-            AccessToken token = new AccessToken(bearer.token(), null);
-            return new Credential(scope, scope, token, createFixedSource(token), signingPool);
+            AccessToken token = new AccessToken(bearer, null);
+            CredentialScope tokenScope = bearer.expiresAt() == null ? scope : CredentialScope.ofToken(bearer);
+            return new Credential(scope, tokenScope, token, createFixedSource(token), signingPool);
         }
         PodCredential.Dpop dpop = credential instanceof PodCredential.IssuedToken issued
                 ? issued.dpop()
                 : (PodCredential.Dpop) credential;
-        CredentialScope tokenScope =
-                credential instanceof PodCredential.IssuedToken issued ? CredentialScope.ofToken(issued) : scope;
-        long grantExpiryMillis =
-                credential instanceof PodCredential.IssuedToken issued ? issued.expiryMillis() : Long.MAX_VALUE;
+        CredentialScope tokenScope = CredentialScope.ofToken(dpop);
         try {
             return new Credential(
                     scope,
                     tokenScope,
                     null,
-                    tokenSources
-                            .get(tokenScope, key -> createBoundSource(dpop, grantExpiryMillis))
-                            .source(),
+                    tokenSources.get(tokenScope, key -> createBoundSource(dpop)).source(),
                     signingPool);
         } catch (LtqException e) {
             return new Credential(scope, tokenScope, null, () -> CompletableFuture.failedFuture(e), signingPool);
@@ -91,10 +94,10 @@ public final class CredentialRegistry {
     }
 
     /** The credential is retained as text and as header values. */
-    private CachedSource createBoundSource(PodCredential.Dpop dpop, long grantExpiryMillis) {
+    private CachedSource createBoundSource(PodCredential.Dpop dpop) {
         ProofSigner signer = new ProofSigner(ProofKey.parseKey(dpop.privateJwk()));
         return new CachedSource(
-                createFixedSource(new AccessToken(dpop.token(), signer, grantExpiryMillis)),
+                createFixedSource(new AccessToken(dpop, signer)),
                 SOURCE_OVERHEAD_BYTES + 2 * Json.encodeValue(dpop).length);
     }
 

@@ -31,24 +31,26 @@ public final class CredentialScope {
      * has the scope of its client credentials.
      */
     public static CredentialScope of(PodCredential credential) {
-        if (credential instanceof PodCredential.IssuedToken issued) {
-            return new CredentialScope(HexFormat.of().parseHex(issued.clientHash()));
-        }
+        return credential instanceof PodCredential.IssuedToken issued
+                ? new CredentialScope(HexFormat.of().parseHex(issued.clientHash()))
+                : hashCredential(credential.withoutExpiry());
+    }
+
+    /** Identifies one token. The hash covers {@code expiresAt}, since an issuer may extend the same token. */
+    static CredentialScope ofToken(PodCredential.Token token) {
+        return hashCredential(token);
+    }
+
+    private static CredentialScope hashCredential(PodCredential credential) {
         String text = credential instanceof PodCredential.Bearer bearer
-                ? "Bearer " + bearer.token()
+                ? "Bearer " + bearer.token() + " " + bearer.expiresAt()
                 : Json.MAPPER.valueToTree(credential).toString();
         return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
     }
 
-    /** Identifies one token of a client. The hash covers the expiry, since an issuer may extend the same token. */
-    static CredentialScope ofToken(PodCredential.IssuedToken issued) {
-        String text = Json.MAPPER.valueToTree(issued.dpop()) + " " + issued.expiryMillis();
-        return new CredentialScope(Sha256.computeHash(text.getBytes(UTF_8)));
-    }
-
     /** Returns {@code token} as a credential of this scope, which must be that of the client that obtained it. */
-    PodCredential.IssuedToken bindToken(PodCredential.Dpop token, long expiryMillis) {
-        return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash), expiryMillis);
+    PodCredential.IssuedToken bindToken(PodCredential.Dpop token) {
+        return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash));
     }
 
     public boolean isAnonymous() {

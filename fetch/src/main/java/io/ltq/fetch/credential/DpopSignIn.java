@@ -52,8 +52,7 @@ public final class DpopSignIn implements SignIn {
     @Override
     public Map<String, String> createHeaders(String method, URI url) {
         PodCredential.Dpop credential = session.get();
-        AccessToken token =
-                new AccessToken(credential.token(), new ProofSigner(ProofKey.parseKey(credential.privateJwk())));
+        AccessToken token = new AccessToken(credential, new ProofSigner(ProofKey.parseKey(credential.privateJwk())));
         DocumentUrl target = Objects.requireNonNull(DocumentUrl.parse(url.toString()), "url must be an http(s) URL");
         return Map.of(
                 "Authorization",
@@ -74,7 +73,7 @@ public final class DpopSignIn implements SignIn {
             response = sendRequest(httpClient, HttpRequest.newBuilder(URI.create(url.text())));
         } else {
             ProofSigner signer = new ProofSigner(ProofKey.parseKey(authentication.privateJwk()));
-            AccessToken secret = new AccessToken(authentication.token(), signer);
+            AccessToken secret = new AccessToken(authentication, signer);
             response = postGrant(httpClient, url, secret).thenCompose(first -> {
                 String nonce = first.headers().firstValue("dpop-nonce").orElse(null);
                 return signer.storeNonce(url, nonce)

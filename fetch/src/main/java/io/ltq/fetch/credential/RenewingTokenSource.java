@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.BACKOFF_NANOS;
 import io.ltq.api.PodCredential;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.credential.TokenEndpointClient.Grant;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,7 +25,6 @@ final class RenewingTokenSource {
     private @Nullable CompletableFuture<PodCredential.Dpop> latestRequest;
     private @Nullable CompletableFuture<PodCredential.Dpop> issuedToken;
     private long expiresAtNanos;
-    private long expiresAtMillis;
     private long renewAtNanos;
     private long nextReplacementNanos;
 
@@ -63,25 +63,27 @@ final class RenewingTokenSource {
         return latestRequest;
     }
 
-    /** Returns the epoch time at which the latest token's lifetime ends. */
-    synchronized long getExpiryMillis() {
-        return expiresAtMillis;
-    }
-
     private CompletableFuture<PodCredential.Dpop> requestToken(long nowNanos) {
-        return issuer.get()
-                .whenComplete((grant, error) -> recordGrant(grant, nowNanos))
-                .thenApply(Grant::token);
+        return issuer.get().thenApply(grant -> recordGrant(grant, nowNanos)).whenComplete((token, failure) -> {
+            if (failure != null) {
+                recordFailure();
+            }
+        });
     }
 
-    private synchronized void recordGrant(@Nullable Grant grant, long requestedAtNanos) {
-        if (grant != null) {
-            issuedToken = CompletableFuture.completedFuture(grant.token());
-            expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();
-            expiresAtMillis =
-                    timeSource.getEpochMillis() + TimeUnit.NANOSECONDS.toMillis(expiresAtNanos - timeSource.getNanos());
-            renewAtNanos = requestedAtNanos + grant.lifetimeNanos() / 4 * 3;
-        } else if (issuedToken == null || timeSource.getNanos() - renewAtNanos >= 0) {
+    /** Returns the token of {@code grant} with the end of its lifetime as {@code expiresAt}. */
+    private synchronized PodCredential.Dpop recordGrant(Grant grant, long requestedAtNanos) {
+        expiresAtNanos = requestedAtNanos + grant.lifetimeNanos();
+        renewAtNanos = requestedAtNanos + grant.lifetimeNanos() / 4 * 3;
+        PodCredential.Dpop token = grant.token()
+                .withExpiresAt(Instant.ofEpochMilli(timeSource.getEpochMillis()
+                        + TimeUnit.NANOSECONDS.toMillis(expiresAtNanos - timeSource.getNanos())));
+        issuedToken = CompletableFuture.completedFuture(token);
+        return token;
+    }
+
+    private synchronized void recordFailure() {
+        if (issuedToken == null || timeSource.getNanos() - renewAtNanos >= 0) {
             renewAtNanos = timeSource.getNanos() + BACKOFF_NANOS;
         }
     }

@@ -6,6 +6,7 @@ import io.ltq.api.PodCredential.Dpop;
 import io.ltq.fetch.credential.TokenEndpointClient.Grant;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class RenewingTokenSourceTest {
     private final ManualClock clock = new ManualClock();
     private final List<CompletableFuture<Grant>> requests = new ArrayList<>();
+    private final List<Instant> requestTimes = new ArrayList<>();
     private final RenewingTokenSource source = new RenewingTokenSource(this::recordRequest, clock);
 
     @Test
@@ -79,6 +81,7 @@ class RenewingTokenSourceTest {
     private CompletableFuture<Grant> recordRequest() {
         CompletableFuture<Grant> request = new CompletableFuture<>();
         requests.add(request);
+        requestTimes.add(Instant.ofEpochMilli(clock.getEpochMillis()));
         return request;
     }
 
@@ -86,6 +89,6 @@ class RenewingTokenSourceTest {
         Dpop token = new Dpop("token-" + requestIndex, Map.of());
         requests.get(requestIndex)
                 .complete(new Grant(token, Duration.ofSeconds(100).toNanos()));
-        return token;
+        return token.withExpiresAt(requestTimes.get(requestIndex).plusSeconds(100));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import io.ltq.api.PodCredential;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ class SigningPoolTest {
     @BeforeAll
     static void createToken() throws JOSEException {
         token = new AccessToken(
-                "token",
+                new PodCredential.Bearer("token"),
                 new ProofSigner(
                         ProofKey.parseKey(new RSAKeyGenerator(2048).generate().toJSONObject())));
     }

@@ -65,7 +65,7 @@ public record Identity(
             return this;
         }
         if (!(podCredential instanceof PodCredential.Dpop dpop)) {
-            return ofCredentialOwner(CREDENTIAL_PREFIX + hashValue(podCredential));
+            return ofCredentialOwner(CREDENTIAL_PREFIX + hashValue(podCredential.withoutExpiry()));
         }
         // A key outlasts its tokens. Its public part would not do, because every pod has seen it.
         String prefix = CREDENTIAL_PREFIX

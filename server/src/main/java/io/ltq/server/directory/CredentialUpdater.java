@@ -41,19 +41,23 @@ final class CredentialUpdater {
         }
     }
 
-    /** A token that was issued later may expire sooner, so {@code exp} only decides where {@code iat} does not. */
+    /** A token that was issued later may expire sooner, so the expiry only decides where {@code iat} does not. */
     private static boolean isOutdated(PodCredential candidate, PodCredential current) {
-        TokenClaims candidateClaims = TokenClaims.parseCredential(candidate);
-        TokenClaims currentClaims = TokenClaims.parseCredential(current);
-        int issueOrder = compareTimes(candidateClaims.findIssueMillis(), currentClaims.findIssueMillis());
-        int expiryOrder = compareTimes(candidateClaims.findExpiryMillis(), currentClaims.findExpiryMillis());
+        int issueOrder = compareTimes(
+                TokenClaims.parseCredential(candidate).findIssueMillis(),
+                TokenClaims.parseCredential(current).findIssueMillis());
+        int expiryOrder = compareTimes(findExpiryMillis(candidate), findExpiryMillis(current));
         return candidate instanceof PodCredential.Withheld
-                || hasExpired(candidateClaims)
-                || (!hasExpired(currentClaims) && (issueOrder != 0 ? issueOrder : expiryOrder) < 0);
+                || hasExpired(candidate)
+                || (!hasExpired(current) && (issueOrder != 0 ? issueOrder : expiryOrder) < 0);
     }
 
-    private static boolean hasExpired(TokenClaims claims) {
-        return claims.findExpiryMillis().orElse(Long.MAX_VALUE) <= TimeSource.SYSTEM.getEpochMillis();
+    private static boolean hasExpired(PodCredential credential) {
+        return findExpiryMillis(credential).orElse(Long.MAX_VALUE) <= TimeSource.SYSTEM.getEpochMillis();
+    }
+
+    private static OptionalLong findExpiryMillis(PodCredential credential) {
+        return credential instanceof PodCredential.Token token ? token.findExpiryMillis() : OptionalLong.empty();
     }
 
     private static int compareTimes(OptionalLong left, OptionalLong right) {

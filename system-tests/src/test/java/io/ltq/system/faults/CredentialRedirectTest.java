@@ -49,7 +49,7 @@ class CredentialRedirectTest {
                         "--allow-origin=" + source + "," + target,
                         "--bearer-origin=" + source))) {
             QueryRequest request = UserQuery.newRequestBuilder("SELECT * { <" + source + "/document> ?p ?o }")
-                    .setPodCredential(new PodCredential.Bearer("secret"))
+                    .setPodCredential(new PodCredential.Bearer("secret", PodCredential.MAX_EXPIRY))
                     .build();
 
             QueryRecord record =

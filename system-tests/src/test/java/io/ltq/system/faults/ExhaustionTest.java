@@ -198,7 +198,7 @@ class ExhaustionTest {
     @Test
     void servesOthersBesideUserWithRsa4096Key() throws Exception {
         PodCredential credential = new PodCredential.Dpop(
-                "token", new RSAKeyGenerator(4096).generate().toJSONObject());
+                "token", new RSAKeyGenerator(4096).generate().toJSONObject(), PodCredential.MAX_EXPIRY);
         AtomicInteger proofCount = new AtomicInteger();
         List<String> seeds = publishDocuments(2_000, exchange -> {
             try (exchange) {

@@ -205,7 +205,7 @@ class SolidInteropTest {
         Answer answer = runQuery(
                 cluster.createClient(),
                 QueryRequest.newBuilder(network.formatHomepageQuery("alice"))
-                        .setPodCredential(new PodCredential.Bearer("invalid")));
+                        .setPodCredential(new PodCredential.Bearer("invalid", PodCredential.MAX_EXPIRY)));
         assertThat(answer.texts()).isEqualTo(ANONYMOUS_HOMEPAGE_OF_ALICE);
         assertThat(answer.manifest().status()).isEqualTo(Completeness.PARTIAL);
         assertThat(answer.manifest().documents())

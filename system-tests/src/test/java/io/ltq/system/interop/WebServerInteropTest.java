@@ -125,7 +125,7 @@ class WebServerInteropTest {
             EmbeddedQuery homepage = submitQuery(QueryRequest.newBuilder(network.formatHomepageQuery("alice"))
                     .setPodCredential(credential));
             EmbeddedQuery longToken = submitQuery(createRequest(20, index -> origin + "/bob/public/" + index)
-                    .setPodCredential(new PodCredential.Bearer("x".repeat(12_000))));
+                    .setPodCredential(new PodCredential.Bearer("x".repeat(12_000), PodCredential.MAX_EXPIRY)));
             EmbeddedQuery longLinks =
                     submitQuery(createRequest(20, index -> origin + "/carol/" + "x".repeat(6500) + index)
                             .setPodCredential(credential));

@@ -101,11 +101,6 @@ public final class DocumentLoader {
         session.hintLinks(new LinkHint(fragment, predicateMask, requiredMask, priority));
     }
 
-    /** See {@link FetchSession#recordRestoredRead}. */
-    public void recordRestoredRead(int urlTerm) {
-        session.recordRestoredRead(dictionary.decodeTerm(urlTerm).value());
-    }
-
     /** See {@link FetchSession#reserveSlice}. */
     public long reserveSlice(int knownUrlCount) {
         return session.reserveSlice(knownUrlCount);
