@@ -50,6 +50,32 @@ test("behind nginx, finishes a query whose node is killed, and lists that node a
   await assertAccessible(page, "node-down");
 });
 
+test("resumes a query in another node's console after the serving node is killed", async (context) => {
+  const cluster = await startDemoCluster();
+  const pod = new TestPod();
+  await pod.startServer(cluster);
+  pod.putDocument("/list", '<> :item <#a>, <late#b> . <#a> :name "a" .');
+  const releaseDocument = pod.putBlockedDocument("/late", '<#b> :name "b" .');
+  const [server, survivor] = cluster.nodes;
+  assert.ok(server && survivor);
+  const page = await openPage(context, browser, `${server.url}/#token=${cluster.userToken}`);
+  await page.clock.install();
+  await submitQuery(page, `SELECT ?name { <${pod.url}/list> :item/:name ?name } ORDER BY ?name`);
+  await page.getByText("1 row").waitFor();
+
+  process.kill(server.pid, "SIGKILL");
+  releaseDocument();
+  await waitForLabel(page, "Reconnecting");
+  await page.clock.fastForward(60_000);
+  await page.getByText("Retry resumes the query").waitFor();
+
+  const otherPage = await openPage(context, browser, `${survivor.url}/#token=${cluster.userToken}`);
+  await otherPage.getByLabel("Query id").fill(await page.getByLabel("Query id").inputValue());
+  await otherPage.getByRole("button", { name: "Resume" }).click();
+  await waitForLabel(otherPage, "Complete");
+  assert.deepEqual(await otherPage.getByRole("cell").allTextContents(), ["a", "b"]);
+});
+
 test("marks the cluster's status as stale while the serving node is paused", async (context) => {
   const cluster = await startDemoCluster();
   const server = cluster.nodes.find((node) => cluster.consoleUrl.startsWith(`${node.url}/`));
@@ -60,6 +86,7 @@ test("marks the cluster's status as stale while the serving node is paused", asy
   process.kill(server.pid, "SIGSTOP");
   try {
     await page.getByText("Stale: this status is from").waitFor();
+    assert.equal(await page.getByRole("cell", { name: /^(ready|yes)$/ }).count(), 0);
     await assertAccessible(page, "stale");
   } finally {
     process.kill(server.pid, "SIGCONT");

@@ -190,7 +190,7 @@ test("puts the caret at a syntax error, and the focus in the field of a wrong or
   await submitQuery(page, `ASK { <${pod.url}/live> ?p ?o }`);
   await page.getByRole("alert").getByText("Replace the value of “Access token”. invalid_token").waitFor();
   await page.locator("#token:focus").fill("");
-  await getButton(page, "Retry").click();
+  await getButton(page, "Run query").click();
   await page.getByRole("alert").getByText("Paste your JWT into “Access token”").waitFor();
   assert.equal(await page.locator("#token:focus").getAttribute("aria-invalid"), "true");
 });
@@ -467,6 +467,34 @@ test("shows the cause, the query's id and a retry when a query or its manifest c
   await page.getByText("1 of 1 document").waitFor();
 });
 
+test("drops the previous run's entries if the manifest of a rerun is not loaded", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await page.getByRole("tab", { name: "Manifest" }).click();
+  await submitQuery(page, `ASK { <${pod.url}/absent> ?p ?o }`);
+  await page.getByText("1 of 1 document").waitFor();
+  await page.route("**/manifest", (route) => route.fulfill({ status: 500 }));
+  await getButton(page, "Run query").click();
+  await page.getByText("The manifest was not loaded").waitFor();
+  assert.equal(await page.getByRole("listbox").getByRole("option").count(), 0);
+});
+
+test("finds a post by its IRI in the manifest, or else the containers above it", async (context) => {
+  pod.putDocument("/notes/", "<> :item <café> .");
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  await page.getByRole("tab", { name: "Manifest" }).click();
+  await submitQuery(page, `SELECT * { <${pod.url}/notes/> :item/:name ?name }`);
+  await page.getByText("2 of 2 documents").waitFor();
+  const expectedPaths = { café: "caf%C3%A9", unlisted: "", "2027/unlisted#it": "" };
+  for (const [path, expectedPath] of Object.entries(expectedPaths)) {
+    for (const input of [`${pod.url}/notes/${path}`, ` <${pod.url}/notes/${path}>`]) {
+      await page.getByLabel("Filter by URL").fill(input);
+      const urls = await page.getByRole("listbox").locator("code").allTextContents();
+      assert.deepEqual(urls, [`${pod.url}/notes/${expectedPath}`], input);
+    }
+  }
+  await page.getByText("The query did not reach this URL").waitFor();
+});
+
 test("finds a WebID's pod in the manifest, names a filter that hides entries, and shows details in view", async (context) => {
   pod.putDocument("/friends", "<> :item <bob/profile/card#me>, <bobby/profile/card#me> .");
   pod.putDocument("/bob/profile/card", "<#me> :item <../posts/> .");
@@ -523,6 +551,118 @@ for (const [name, changeUser] of Object.entries(userChanges)) {
     assert.doesNotMatch(JSON.stringify(await page.context().storageState()), /secret/);
   });
 }
+
+/** Replaces the value of the field `label` through the clipboard and the keyboard. */
+async function pasteText(page: Page, label: string, text: string): Promise<void> {
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await page.evaluate((value) => navigator.clipboard.writeText(value), text);
+  await page.getByLabel(label).click();
+  await page.keyboard.press("Control+A");
+  await page.keyboard.press(text ? "Control+V" : "Delete");
+}
+
+/** Undoes and redoes everything from the field `label`, and returns all values that any field had meanwhile. */
+async function collectUndoneValues(page: Page, label: string): Promise<string> {
+  const values = [];
+  await page.getByLabel(label).click();
+  for (const key of ["Control+Z", "Control+Shift+Z"].flatMap((key) => Array<string>(8).fill(key))) {
+    await page.keyboard.press(key);
+    const fields = page.locator("input, textarea");
+    values.push(...(await fields.evaluateAll((inputs: HTMLInputElement[]) => inputs.map(({ value }) => value))));
+  }
+  return values.join("\n");
+}
+
+for (const label of ["SPARQL query", "Access token"]) {
+  test(`undo in “${label}” restores no token or text of the previous user`, async (context) => {
+    const page = await openPage(context, browser, new URL("/", cluster.consoleUrl).href);
+    await pasteText(page, "Access token", cluster.userToken);
+    await page.getByText("Options").click();
+    for (const field of ["SPARQL query", "Seeds", "Within"]) {
+      await pasteText(page, field, "urn:secret:1");
+      await pasteText(page, field, field === "SPARQL query" ? "ASK {}" : "urn:secret:2");
+    }
+
+    await pasteText(page, "Access token", otherUserToken);
+
+    const values = await collectUndoneValues(page, label);
+    assert.ok(!values.includes(cluster.userToken), "expected the replaced token in no field");
+    assert.doesNotMatch(values, /urn:secret/);
+    assert.equal(await page.locator("#user-note").innerText(), "User: https://other.example/#me");
+    const [request] = await Promise.all([page.waitForRequest("**/v1/queries"), getButton(page, "Run query").click()]);
+    assert.equal(request.headers().authorization, `Bearer ${otherUserToken}`);
+  });
+}
+
+test("a token can be typed, and undo in the editor still works after a renewal", async (context) => {
+  const page = await openPage(context, browser, new URL("/", cluster.consoleUrl).href);
+  const token = `e30.${btoa('{"sub":"typist"}')}.signature`;
+  await page.getByLabel("Access token").pressSequentially(token);
+  assert.equal(await page.getByLabel("Access token").inputValue(), token);
+  await pasteText(page, "SPARQL query", "first");
+  await pasteText(page, "SPARQL query", "second");
+  await pasteText(page, "Access token", `${token}2`);
+  await page.getByLabel("SPARQL query").press("Control+Z");
+  assert.equal(await page.getByLabel("SPARQL query").inputValue(), "first");
+  assert.equal(await page.getByLabel("Access token").inputValue(), `${token}2`);
+});
+
+test("an operator token is gone once it is emptied or the user changes", async (context) => {
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const changeUser = async () => {
+    await page.getByRole("tab", { name: "Query" }).click();
+    await pasteText(page, "Access token", otherUserToken);
+    await page.getByRole("tab", { name: "Cluster" }).click();
+  };
+  await page.getByRole("tab", { name: "Cluster" }).click();
+  for (const discardToken of [() => pasteText(page, "Operator token", ""), changeUser]) {
+    await pasteText(page, "Operator token", cluster.operatorToken);
+    await page.keyboard.press("Enter");
+    await page.getByRole("heading", { name: "Nodes" }).waitFor();
+
+    await discardToken();
+
+    const values = await collectUndoneValues(page, "Operator token");
+    assert.ok(!values.includes(cluster.operatorToken), "expected the operator token in no field");
+    await page.getByText("For operators only").waitFor();
+  }
+});
+
+for (const [name, token] of Object.entries({ no: "", "an opaque": "opaque", "a forged": deriveToken({}) })) {
+  test(`the next user sees neither the error nor the history of a query with ${name} token`, async (context) => {
+    const page = await openPage(context, browser, new URL("/", cluster.consoleUrl).href);
+    await pasteText(page, "Access token", token);
+    await submitQuery(page, `ASK { <${pod.url}/secret> ?p ?o }`);
+    await page.locator(".error").waitFor();
+    await page.getByLabel("Example", { exact: true }).selectOption("Followed users");
+
+    for (const nextToken of ["another-opaque-token", otherUserToken, ""]) {
+      await pasteText(page, "Access token", nextToken);
+      assert.equal(await page.locator(".error").count(), 0);
+      assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /secret/);
+    }
+    assert.doesNotMatch(JSON.stringify(await page.context().storageState()), /secret/);
+  });
+}
+
+test("keeps the history through Tab and a key, a mistyped token, and another user's tab", async (context) => {
+  const profile = await browser.newContext();
+  context.after(() => profile.close());
+  const [page, otherPage] = [await profile.newPage(), await profile.newPage()];
+  await page.goto(cluster.consoleUrl);
+  await submitQuery(page, "ASK { VALUES ?kept { 1 } }");
+  await page.getByLabel("SPARQL query").press("Tab");
+  await page.keyboard.press("x");
+  assert.equal(await page.getByLabel("Access token").inputValue(), cluster.userToken);
+
+  await otherPage.goto(new URL(`/#token=${otherUserToken}`, cluster.consoleUrl).href);
+  await submitQuery(otherPage, "ASK {}");
+  await getButton(otherPage, "Clear history").click();
+  await page.getByLabel("Access token").fill("x");
+  assert.doesNotMatch((await page.getByLabel("History").textContent()) ?? "", /kept/);
+  await page.getByLabel("Access token").fill(cluster.userToken);
+  assert.match((await page.getByLabel("History").textContent()) ?? "", /kept/);
+});
 
 test("keeps a running query through a renewal, and cancels it as its owner when the user changes", async (context) => {
   pod.putDocument("/owned", '<> :item <#a>, <owned-tail#b> . <#a> :name "secret" .');

@@ -9,6 +9,7 @@ import {
   type Content,
 } from "./dom.js";
 import { formatCount, formatError } from "./format.js";
+import { disableUndo } from "./undo-stack.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_STATUS_AGE_MS = 2 * POLL_INTERVAL_MS;
@@ -22,7 +23,7 @@ export class ClusterView {
   #controller: AbortController | undefined;
   #pollTimer: number | undefined;
   #staleTimer: number | undefined;
-  #updateTime: Date | undefined;
+  #latest: { status: ClusterStatus; time: Date } | undefined;
 
   /** While the operator token is empty, `getUserToken` supplies the token. */
   constructor(server: string, getUserToken: () => string) {
@@ -32,14 +33,25 @@ export class ClusterView {
       responseTimeoutMs: 5000,
       retryTimeoutMs: 0,
     });
+    disableUndo(this.#tokenInput);
+    this.#tokenInput.addEventListener("input", () => {
+      if (!this.#tokenInput.value) this.discardToken();
+    });
     getElement("operator-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
       this.setPolling(true);
     });
   }
 
+  /** Removes the operator token, and the status that was loaded with it. */
+  discardToken(): void {
+    this.#tokenInput.value = "";
+    this.setPolling(this.#controller !== undefined);
+  }
+
   setPolling(isEnabled: boolean): void {
     this.#controller?.abort();
+    this.#controller = undefined;
     clearTimeout(this.#pollTimer);
     this.#clearStatus("Loading the status…");
     if (!isEnabled) return;
@@ -63,30 +75,31 @@ export class ClusterView {
   }
 
   #showStatus(status: ClusterStatus): void {
-    patchChildren(this.#container, createCards(status));
+    patchChildren(this.#container, createCards(status, createNodeCells));
     this.#container.classList.remove("stale");
     this.#note.textContent = "";
-    this.#updateTime = new Date();
+    this.#latest = { status, time: new Date() };
     clearTimeout(this.#staleTimer);
     this.#staleTimer = window.setTimeout(() => this.#markStale("The node does not respond."), MAX_STATUS_AGE_MS);
   }
 
   #markStale(cause: string): void {
     this.#container.classList.add("stale");
-    const prefix = this.#updateTime ? `Stale: this status is from ${this.#updateTime.toLocaleTimeString()}. ` : "";
+    if (this.#latest) patchChildren(this.#container, createCards(this.#latest.status, createStaleNodeCells));
+    const prefix = this.#latest ? `Stale: this status is from ${this.#latest.time.toLocaleTimeString()}. ` : "";
     this.#note.textContent = prefix + cause;
   }
 
   #clearStatus(note: string): void {
     clearTimeout(this.#staleTimer);
-    this.#updateTime = undefined;
+    this.#latest = undefined;
     this.#container.replaceChildren();
     this.#container.classList.remove("stale");
     this.#note.textContent = note;
   }
 }
 
-function createCards(status: ClusterStatus): HTMLElement[] {
+function createCards(status: ClusterStatus, createCells: (node: NodeStatus) => Content[]): HTMLElement[] {
   const createCard = (title: string, ...body: HTMLElement[]) =>
     createElement("section", "card stack", createElement("h2", "", title), ...body);
   const nodeHeadings = ["Node", "URL", "State", "Queries", "CPU", "Admission pressure", "Safe to stop"];
@@ -100,7 +113,7 @@ function createCards(status: ClusterStatus): HTMLElement[] {
     createCard(
       "Nodes",
       createTable(nodeHeadings, [
-        ...status.nodes.map(createNodeCells),
+        ...status.nodes.map(createCells),
         ...(status.downNodes ?? []).map(createDownNodeCells),
       ]),
       createElement("p", "muted", replication),
@@ -124,6 +137,11 @@ function createNodeCells({ id, url, safeToStop, load }: NodeStatus): Content[] {
       ]
     : [createBadge("danger", "no response"), "–", "–", "–"];
   return [id, url, ...loadCells, safeToStop ? createBadge("success", "yes") : createBadge("danger", "no")];
+}
+
+/** A stale status must not call a node ready or safe to stop. */
+function createStaleNodeCells({ id, url }: NodeStatus): Content[] {
+  return [id, url, createBadge("neutral", "unknown"), "–", "–", "–", "–"];
 }
 
 function createDownNodeCells({ id, url, since }: DownNode): Content[] {

@@ -11,9 +11,17 @@ export class DetailLoader<T> {
   readonly #status: HTMLElement;
   readonly #fetchDetail: FetchDetail<T>;
   readonly #showDetail: (detail: T) => void;
+  readonly #onFailure: (() => void) | undefined;
   #controller = new AbortController();
 
-  constructor(name: "manifest" | "plan", fetchDetail: FetchDetail<T>, showDetail: (detail: T) => void) {
+  /** `onFailure` is called after each failed attempt. */
+  constructor(
+    name: "manifest" | "plan",
+    fetchDetail: FetchDetail<T>,
+    showDetail: (detail: T) => void,
+    onFailure?: () => void,
+  ) {
+    this.#onFailure = onFailure;
     this.#name = name;
     this.#status = getElement(`${name}-status`, HTMLElement);
     this.#fetchDetail = fetchDetail;
@@ -29,8 +37,10 @@ export class DetailLoader<T> {
   async loadDetail(queryId: string): Promise<void> {
     this.showPlaceholder(`Loading the ${this.#name}…`);
     const { signal } = this.#controller;
-    const onRetry = (cause: unknown) =>
-      (this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`);
+    const onRetry = (cause: unknown) => {
+      this.#onFailure?.();
+      this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`;
+    };
     try {
       const detail = await this.#fetchDetail(queryId, { signal, onRetry });
       signal.throwIfAborted();
@@ -38,6 +48,7 @@ export class DetailLoader<T> {
       this.#status.replaceChildren();
     } catch (error) {
       if (signal.aborted) return;
+      this.#onFailure?.();
       const message = `The ${this.#name} was not loaded. ${formatError(error)}`;
       this.#status.replaceChildren(createErrorNotice(message, queryId, () => void this.loadDetail(queryId)));
     }

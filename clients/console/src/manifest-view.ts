@@ -1,7 +1,7 @@
 import type { ManifestEntry } from "@ltq/client";
 import { createButton, createDefinitions, createElement, createIsolatedText, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
-import { parseUrlFilter } from "./url-filter.js";
+import { filterByUrl } from "./url-filter.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** Generated pages can form a chain as long as the manifest. */
@@ -40,6 +40,12 @@ export class ManifestView {
     this.#applyFilters();
   }
 
+  /** Keeps the filters. */
+  clearEntries(): void {
+    this.#entriesByUrl = undefined;
+    this.#renderMatches();
+  }
+
   hasEntries(): boolean {
     return this.#entriesByUrl !== undefined;
   }
@@ -73,8 +79,7 @@ export class ManifestView {
 
   #renderMatches(): void {
     const entries = [...(this.#entriesByUrl?.values() ?? [])];
-    const { description, matchesEntry } = parseUrlFilter(this.#urlFilter.value);
-    const urlMatches = entries.filter(matchesEntry);
+    const { description, entries: urlMatches } = filterByUrl(entries, this.#urlFilter.value);
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
     const matches = urlMatches.filter(

@@ -1,12 +1,13 @@
 import { LtqError, type QueryRequest, type Rule } from "@ltq/client";
-import { findUserKey } from "../../typescript/src/token-claims.js";
 import { getElement } from "./dom.js";
 import { createExamples, EXAMPLE_RULE } from "./examples.js";
 import { formatError } from "./format.js";
 import { QueryEditor } from "./query-editor.js";
 import { QueryHistory, type Draft, type Entry } from "./query-history.js";
+import { disableUndo } from "./undo-stack.js";
+import { describeUser, identifyUser, isUserChange } from "./user-session.js";
 
-/** The editor with its examples, history, options and token. The token exists only as the value of its input. */
+/** The editor with its examples, history, options and token. The token is never stored. */
 export class QueryForm {
   onTokenChange: ((token: string) => void) | undefined;
   readonly #form = getElement("query-form", HTMLFormElement);
@@ -20,10 +21,12 @@ export class QueryForm {
   #transientQuery: string | undefined;
   /** The text that a user left in the editor before a reload or a change of user. It stays that user's until it is edited. */
   #inheritedDraft: Entry | undefined;
+  #appliedToken = "";
 
   constructor(onSubmit: (request: QueryRequest) => void) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
+    disableUndo(this.#tokenInput);
     this.#tokenInput.addEventListener("input", () => {
       this.#loadExample(this.#readDraft().rule ?? "");
       this.#applyToken();
@@ -54,6 +57,7 @@ export class QueryForm {
     else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
     this.#consumeFragment();
+    this.#applyToken();
   }
 
   getToken(): string {
@@ -65,9 +69,12 @@ export class QueryForm {
   }
 
   /** Returns the message for the `error` of `request`, and moves the focus to its cause if that is in the form. */
-  diagnoseError(error: unknown, request: QueryRequest): string {
+  diagnoseError(error: unknown, request: QueryRequest | undefined): string {
     if (!(error instanceof LtqError)) return formatError(error);
     if (error.code === "invalid_token") {
+      // The author is a user who has not entered a token yet, and every visitor sees the anonymous history.
+      this.#history.deleteAnonymousEntries(request?.query);
+      if (!this.getToken()) this.#transientQuery = request?.query;
       this.#tokenInput.ariaInvalid = "true";
       this.#tokenInput.focus();
       return this.getToken()
@@ -75,7 +82,7 @@ export class QueryForm {
         : "This cluster requires a token. Paste your JWT into “Access token”.";
     }
     const position = /^line (\d+), column (\d+):/.exec(error.message);
-    if (position && request.query === this.#readDraft().query) {
+    if (position && request && request.query === this.#readDraft().query) {
       this.#editor.markError(Number(position[1]), Number(position[2]));
     }
     return formatError(error);
@@ -127,15 +134,24 @@ export class QueryForm {
 
   /** Must follow the replacement of a draft, which otherwise enters the next user's history. */
   #applyToken(): void {
-    const userKey = findUserKey(this.getToken());
-    if (userKey !== this.#history.userKey) {
-      const inherited = { query: this.#readDraft().query, userKey: this.#findAuthorKey() };
-      if (inherited.userKey !== undefined && inherited.userKey !== userKey) this.#transientQuery = inherited.query;
-      this.#inheritedDraft = inherited;
-      this.#history.changeUser(userKey);
-      this.#handleChange();
-    }
-    this.onTokenChange?.(this.getToken());
+    const token = this.getToken();
+    if (isUserChange(this.#appliedToken, token)) this.#changeUser(identifyUser(token));
+    this.#appliedToken = token;
+    this.#tokenInput.ariaInvalid = null;
+    getElement("user-note", HTMLElement).textContent = describeUser(token);
+    this.onTokenChange?.(token);
+  }
+
+  /** Another user gets only the query's text and rule. The options of an anonymous draft stay for its first token. */
+  #changeUser(userKey: string | undefined): void {
+    const draft = this.#readDraft();
+    const authorKey = this.#findAuthorKey();
+    const hasOtherAuthor = authorKey !== undefined && authorKey !== userKey;
+    if (hasOtherAuthor) this.#transientQuery = draft.query;
+    this.#inheritedDraft = { query: draft.query, userKey: authorKey };
+    this.#history.changeUser(userKey);
+    const sharedDraft = { query: draft.query, rule: draft.rule === "path" ? undefined : draft.rule };
+    this.#writeDraft(hasOtherAuthor || this.#appliedToken ? sharedDraft : draft);
   }
 
   /** A link only fills in the form: it never runs a query with the user's token. */

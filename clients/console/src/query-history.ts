@@ -1,4 +1,5 @@
 import { getElement } from "./dom.js";
+import { UNIDENTIFIED_USER_KEY } from "./user-session.js";
 
 /** The values of the form's named fields. The token's input has no name, so it is never stored. */
 export type Draft = Partial<Record<string, string>>;
@@ -8,6 +9,7 @@ export type Entry = Draft & { userKey?: string };
 
 const HISTORY_KEY = "ltq.history";
 const DRAFT_KEY = "ltq.draft";
+/** Per user. */
 const MAX_ENTRY_COUNT = 30;
 const MAX_LABEL_LENGTH = 90;
 
@@ -19,6 +21,8 @@ export class QueryHistory {
   readonly #select = getElement("history", HTMLSelectElement);
   readonly #clearButton = getElement("clear-history", HTMLButtonElement);
   #userKey: string | undefined;
+  /** The last `#userKey` that was not UNIDENTIFIED_USER_KEY. */
+  #identifiedKey: string | undefined;
   #entries: Entry[] = [];
 
   constructor(onSelect: (draft: Draft) => void) {
@@ -27,7 +31,7 @@ export class QueryHistory {
       if (draft) onSelect(draft);
       this.#loadEntries();
     });
-    this.#clearButton.addEventListener("click", () => this.#storeEntries([]));
+    this.#clearButton.addEventListener("click", () => this.#deleteEntries((entry) => entry.userKey === this.#userKey));
     window.addEventListener("storage", () => this.#loadEntries());
     this.#loadEntries();
   }
@@ -36,19 +40,28 @@ export class QueryHistory {
     return this.#userKey;
   }
 
-  /** Deletes the entries of all other users. */
+  /** Deletes the replaced user's entries, but not those of other tabs' users. A mistyped token only hides them. */
   changeUser(userKey: string | undefined): void {
     this.#userKey = userKey;
-    this.#loadEntries();
-    this.#storeEntries(this.#entries);
+    const previousKey = this.#identifiedKey;
+    if (userKey !== UNIDENTIFIED_USER_KEY) this.#identifiedKey = userKey;
+    const isReplaced = previousKey !== undefined && previousKey !== this.#identifiedKey;
+    if (isReplaced) this.#deleteEntries((entry) => entry.userKey === previousKey);
+    else this.#loadEntries();
+  }
+
+  deleteAnonymousEntries(query: string | undefined): void {
+    this.#deleteEntries((entry) => entry.userKey === undefined && entry.query === query);
   }
 
   addEntry(draft: Draft, userKey: string | undefined): void {
+    if (userKey === UNIDENTIFIED_USER_KEY) return;
     const entry: Entry = { ...draft, userKey };
     const others = readDrafts("localStorage", HISTORY_KEY).filter(
       (other) => JSON.stringify(other) !== JSON.stringify(entry),
     );
-    this.#storeEntries([entry, ...others].slice(0, MAX_ENTRY_COUNT));
+    const evicted = others.filter((other) => other.userKey === userKey).slice(MAX_ENTRY_COUNT - 1);
+    this.#storeEntries([entry, ...others.filter((other) => !evicted.includes(other))]);
   }
 
   saveDraft(draft: Entry): void {
@@ -57,6 +70,10 @@ export class QueryHistory {
 
   loadDraft(): Entry | undefined {
     return readDrafts("sessionStorage", DRAFT_KEY)[0];
+  }
+
+  #deleteEntries(matchesEntry: (entry: Entry) => boolean): void {
+    this.#storeEntries(readDrafts("localStorage", HISTORY_KEY).filter((entry) => !matchesEntry(entry)));
   }
 
   #storeEntries(entries: readonly Entry[]): void {

@@ -20,7 +20,9 @@ export interface RunListener {
 
 /** One execution of a request. Invariant: a cancellation that precedes `accepted` is sent once the id is known. */
 export class QueryRun {
-  readonly request: QueryRequest;
+  /** Undefined if the run resumes an existing query. */
+  readonly request: QueryRequest | undefined;
+  readonly #resumedId: string | undefined;
   readonly #client: LtqClient;
   readonly #stream: QueryStream;
   readonly #controller = new AbortController();
@@ -28,12 +30,20 @@ export class QueryRun {
   #isCancelling = false;
   #truncatedRows: readonly Bindings[] | undefined;
 
-  constructor(client: LtqClient, request: QueryRequest, listener: RunListener) {
-    this.request = request;
+  /** `source` is a request to submit, or the id of a query to resume. */
+  constructor(client: LtqClient, source: QueryRequest | string, listener: RunListener) {
+    this.request = typeof source === "string" ? undefined : source;
+    this.#resumedId = typeof source === "string" ? source : undefined;
     this.#client = client;
     this.#listener = listener;
-    const { signal } = this.#controller;
-    this.#stream = client.streamQuery(request, { signal, onRetry: (cause) => this.#handleRetry(cause) });
+    const options = { signal: this.#controller.signal, onRetry: (cause: LtqError) => this.#handleRetry(cause) };
+    this.#stream =
+      typeof source === "string" ? client.resumeQuery(source, options) : client.streamQuery(source, options);
+  }
+
+  /** The id of the query, also before a resume is accepted. */
+  get resumableId(): string | undefined {
+    return this.id ?? this.#resumedId;
   }
 
   get id(): string | undefined {

@@ -1,4 +1,4 @@
-import type { LtqClient, QueryRequest } from "@ltq/client";
+import { LtqError, type LtqClient, type QueryRequest } from "@ltq/client";
 import { DetailLoader } from "./detail-loader.js";
 import { getElement } from "./dom.js";
 import { createErrorNotice } from "./error-notice.js";
@@ -10,11 +10,16 @@ import { QueryRun, type RunOutcome, type RunState } from "./query-run.js";
 import { ResultsView } from "./results-view.js";
 import { TraversalView } from "./traversal-view.js";
 
+/** These end a stream, but not its query. */
+const RESUMABLE_CODES = ["unavailable", "invalid_token"];
+const RESUME_ADVICE = "Retry resumes the query. So does “Resume” with its id, in the console of any node.";
+
 /** Runs one query at a time and passes its events to the views. A different request cancels the running one. */
 export class QueryRunner {
   readonly #form: QueryForm;
   readonly #cancelButton = getElement("cancel", HTMLButtonElement);
   readonly #errorContainer = getElement("query-error", HTMLElement);
+  readonly #idInput = getElement("query-id", HTMLInputElement);
   readonly #results = new ResultsView();
   readonly #manifest = new ManifestView();
   readonly #traversal = new TraversalView((reason) => this.#manifest.showReason(reason));
@@ -22,6 +27,7 @@ export class QueryRunner {
     "manifest",
     (id, options) => this.#client.getManifest(id, options),
     (manifest) => this.#manifest.setEntries(manifest.documents),
+    () => this.#manifest.clearEntries(),
   );
   readonly #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
   #client: LtqClient;
@@ -31,6 +37,10 @@ export class QueryRunner {
     this.#client = client;
     this.#form = form;
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
+    getElement("resume-form", HTMLFormElement).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void this.runQuery(this.#idInput.value.trim());
+    });
   }
 
   /** Cancels the previous user's query, with that user's client, and removes all that the page shows of it. */
@@ -39,8 +49,8 @@ export class QueryRunner {
     const run = this.#run;
     this.#run = undefined;
     run?.abandonQuery();
-    // The notice of a refused request has no result, and its retry is the next step after a missing token.
-    if (run?.id) this.#errorContainer.replaceChildren();
+    this.#errorContainer.replaceChildren();
+    this.#idInput.value = "";
     this.#cancelButton.disabled = true;
     this.#results.resetView("Run a query to see its rows as they are found.");
     this.#traversal.showIdle();
@@ -50,11 +60,14 @@ export class QueryRunner {
     this.#planLoader.showPlaceholder("Run a query to see its plan.");
   }
 
-  async runQuery(request: QueryRequest): Promise<void> {
-    if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
+  /** `source` is a request to submit, or the id of a query to resume. */
+  async runQuery(source: QueryRequest | string): Promise<void> {
+    const isResume = typeof source === "string";
+    const runningSource = isResume ? this.#run?.resumableId : this.#run?.request;
+    if (this.#run?.isCancellable && JSON.stringify(runningSource) === JSON.stringify(source)) return;
     this.#run?.abandonQuery();
-    this.#resetViews(this.#run?.request.query === request.query);
-    const run: QueryRun = new QueryRun(this.#client, request, {
+    this.#resetViews(!isResume && this.#run?.request?.query === source.query);
+    const run: QueryRun = new QueryRun(this.#client, source, {
       onEvent: (event) => {
         this.#traversal.showEvent(event);
         this.#results.showEvent(event, run);
@@ -95,14 +108,24 @@ export class QueryRunner {
     this.#cancelButton.disabled = state === "Cancelling";
   }
 
-  #showOutcome({ id, request }: QueryRun, outcome: RunOutcome): void {
+  #showOutcome({ id, resumableId, request }: QueryRun, outcome: RunOutcome): void {
     this.#cancelButton.disabled = true;
     if (outcome.type !== "ended") {
       this.#results.showInterruption();
       this.#traversal.showInterruption(outcome);
     }
     if (outcome.type === "failed") {
-      this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());
+      const message = this.#form.diagnoseError(outcome.error, request);
+      const isInterrupted = outcome.error instanceof LtqError && RESUMABLE_CODES.includes(outcome.error.code);
+      if (resumableId && (isInterrupted || !request)) {
+        this.#idInput.value = resumableId;
+        this.#showError(
+          isInterrupted ? `${message}. ${RESUME_ADVICE}` : message,
+          () => void this.runQuery(resumableId),
+        );
+      } else {
+        this.#showError(message, () => this.#form.submitForm());
+      }
     }
     if (id) void this.#planLoader.loadDetail(id);
     else this.#planLoader.showPlaceholder("The query was not accepted, so it has no plan.");
@@ -115,7 +138,7 @@ export class QueryRunner {
   }
 
   #showError(message: string, onRetry: () => void): void {
-    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.id, onRetry));
+    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.resumableId, onRetry));
     this.#errorContainer.scrollIntoView({ block: "nearest" });
   }
 }

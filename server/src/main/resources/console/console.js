@@ -766,6 +766,25 @@ function formatError(error) {
   return error instanceof LtqError ? `${error.code}: ${error.message}` : String(error);
 }
 
+// console/src/undo-stack.ts
+function disableUndo(input) {
+  input.addEventListener("input", () => clearUndoSteps(input));
+  input.addEventListener("beforeinput", (event) => {
+    if (event.inputType.startsWith("history")) event.preventDefault();
+  });
+}
+function clearUndoStack() {
+  document.querySelectorAll("input, textarea").forEach(clearUndoSteps);
+}
+function clearUndoSteps(field) {
+  const hasFocus = field === document.activeElement;
+  const { selectionStart, selectionEnd } = field;
+  field.parentNode?.insertBefore(field, field.nextSibling);
+  if (!hasFocus) return;
+  field.focus();
+  if (selectionStart !== null) field.setSelectionRange(selectionStart, selectionEnd);
+}
+
 // console/src/cluster-view.ts
 var POLL_INTERVAL_MS2 = 2e3;
 var MAX_STATUS_AGE_MS = 2 * POLL_INTERVAL_MS2;
@@ -777,7 +796,7 @@ var ClusterView = class {
   #controller;
   #pollTimer;
   #staleTimer;
-  #updateTime;
+  #latest;
   /** While the operator token is empty, `getUserToken` supplies the token. */
   constructor(server2, getUserToken) {
     this.#client = new LtqClient({
@@ -786,13 +805,23 @@ var ClusterView = class {
       responseTimeoutMs: 5e3,
       retryTimeoutMs: 0
     });
+    disableUndo(this.#tokenInput);
+    this.#tokenInput.addEventListener("input", () => {
+      if (!this.#tokenInput.value) this.discardToken();
+    });
     getElement("operator-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
       this.setPolling(true);
     });
   }
+  /** Removes the operator token, and the status that was loaded with it. */
+  discardToken() {
+    this.#tokenInput.value = "";
+    this.setPolling(this.#controller !== void 0);
+  }
   setPolling(isEnabled) {
     this.#controller?.abort();
+    this.#controller = void 0;
     clearTimeout(this.#pollTimer);
     this.#clearStatus("Loading the status…");
     if (!isEnabled) return;
@@ -814,27 +843,28 @@ var ClusterView = class {
     this.#pollTimer = window.setTimeout(() => void this.#pollStatus(signal), POLL_INTERVAL_MS2);
   }
   #showStatus(status) {
-    patchChildren(this.#container, createCards(status));
+    patchChildren(this.#container, createCards(status, createNodeCells));
     this.#container.classList.remove("stale");
     this.#note.textContent = "";
-    this.#updateTime = /* @__PURE__ */ new Date();
+    this.#latest = { status, time: /* @__PURE__ */ new Date() };
     clearTimeout(this.#staleTimer);
     this.#staleTimer = window.setTimeout(() => this.#markStale("The node does not respond."), MAX_STATUS_AGE_MS);
   }
   #markStale(cause) {
     this.#container.classList.add("stale");
-    const prefix = this.#updateTime ? `Stale: this status is from ${this.#updateTime.toLocaleTimeString()}. ` : "";
+    if (this.#latest) patchChildren(this.#container, createCards(this.#latest.status, createStaleNodeCells));
+    const prefix = this.#latest ? `Stale: this status is from ${this.#latest.time.toLocaleTimeString()}. ` : "";
     this.#note.textContent = prefix + cause;
   }
   #clearStatus(note) {
     clearTimeout(this.#staleTimer);
-    this.#updateTime = void 0;
+    this.#latest = void 0;
     this.#container.replaceChildren();
     this.#container.classList.remove("stale");
     this.#note.textContent = note;
   }
 };
-function createCards(status) {
+function createCards(status, createCells2) {
   const createCard = (title, ...body) => createElement("section", "card stack", createElement("h2", "", title), ...body);
   const nodeHeadings = ["Node", "URL", "State", "Queries", "CPU", "Admission pressure", "Safe to stop"];
   const replication = `${formatCount(status.ledgerCount, "ledger")}, ${status.underReplicatedLedgerCount} under-replicated`;
@@ -847,7 +877,7 @@ function createCards(status) {
     createCard(
       "Nodes",
       createTable(nodeHeadings, [
-        ...status.nodes.map(createNodeCells),
+        ...status.nodes.map(createCells2),
         ...(status.downNodes ?? []).map(createDownNodeCells)
       ]),
       createElement("p", "muted", replication)
@@ -866,6 +896,9 @@ function createNodeCells({ id, url, safeToStop, load }) {
     createMeter("Admission pressure", load.pressure)
   ] : [createBadge("danger", "no response"), "–", "–", "–"];
   return [id, url, ...loadCells, safeToStop ? createBadge("success", "yes") : createBadge("danger", "no")];
+}
+function createStaleNodeCells({ id, url }) {
+  return [id, url, createBadge("neutral", "unknown"), "–", "–", "–", "–"];
 }
 function createDownNodeCells({ id, url, since }) {
   return [id, url, createBadge("danger", `down since ${new Date(since).toLocaleTimeString()}`), "–", "–", "–", "–"];
@@ -966,6 +999,36 @@ var QueryEditor = class {
   }
 };
 
+// console/src/user-session.ts
+var UNIDENTIFIED_USER_KEY = "unidentified";
+function identifyUser(token) {
+  return token ? findUserKey(token) ?? UNIDENTIFIED_USER_KEY : void 0;
+}
+function isUserChange(token, nextToken) {
+  const userKey = findUserKey(token);
+  return token !== nextToken && (userKey === void 0 || userKey !== findUserKey(nextToken));
+}
+function describeUser(token) {
+  const { webid, sub } = readUserClaims(token);
+  const subject = webid ?? sub;
+  if (subject !== void 0) return `User: ${subject}`;
+  return token ? "The token names no user." : "No user: queries are anonymous.";
+}
+var UserSession = class {
+  client;
+  #token;
+  constructor(server2, token) {
+    this.#token = token;
+    this.client = new LtqClient({ servers: [server2], getToken: () => this.#token });
+  }
+  /** Returns false, and keeps the previous token, if `token` may be another user's. */
+  renewToken(token) {
+    if (isUserChange(this.#token, token)) return false;
+    this.#token = token;
+    return true;
+  }
+};
+
 // console/src/query-history.ts
 var HISTORY_KEY = "ltq.history";
 var DRAFT_KEY = "ltq.draft";
@@ -975,6 +1038,8 @@ var QueryHistory = class {
   #select = getElement("history", HTMLSelectElement);
   #clearButton = getElement("clear-history", HTMLButtonElement);
   #userKey;
+  /** The last `#userKey` that was not UNIDENTIFIED_USER_KEY. */
+  #identifiedKey;
   #entries = [];
   constructor(onSelect) {
     this.#select.addEventListener("change", () => {
@@ -982,31 +1047,42 @@ var QueryHistory = class {
       if (draft) onSelect(draft);
       this.#loadEntries();
     });
-    this.#clearButton.addEventListener("click", () => this.#storeEntries([]));
+    this.#clearButton.addEventListener("click", () => this.#deleteEntries((entry) => entry.userKey === this.#userKey));
     window.addEventListener("storage", () => this.#loadEntries());
     this.#loadEntries();
   }
   get userKey() {
     return this.#userKey;
   }
-  /** Deletes the entries of all other users. */
+  /** Deletes the replaced user's entries, but not those of other tabs' users. A mistyped token only hides them. */
   changeUser(userKey) {
     this.#userKey = userKey;
-    this.#loadEntries();
-    this.#storeEntries(this.#entries);
+    const previousKey = this.#identifiedKey;
+    if (userKey !== UNIDENTIFIED_USER_KEY) this.#identifiedKey = userKey;
+    const isReplaced = previousKey !== void 0 && previousKey !== this.#identifiedKey;
+    if (isReplaced) this.#deleteEntries((entry) => entry.userKey === previousKey);
+    else this.#loadEntries();
+  }
+  deleteAnonymousEntries(query) {
+    this.#deleteEntries((entry) => entry.userKey === void 0 && entry.query === query);
   }
   addEntry(draft, userKey) {
+    if (userKey === UNIDENTIFIED_USER_KEY) return;
     const entry = { ...draft, userKey };
     const others = readDrafts("localStorage", HISTORY_KEY).filter(
       (other) => JSON.stringify(other) !== JSON.stringify(entry)
     );
-    this.#storeEntries([entry, ...others].slice(0, MAX_ENTRY_COUNT));
+    const evicted = others.filter((other) => other.userKey === userKey).slice(MAX_ENTRY_COUNT - 1);
+    this.#storeEntries([entry, ...others.filter((other) => !evicted.includes(other))]);
   }
   saveDraft(draft) {
     writeDrafts("sessionStorage", DRAFT_KEY, [draft]);
   }
   loadDraft() {
     return readDrafts("sessionStorage", DRAFT_KEY)[0];
+  }
+  #deleteEntries(matchesEntry) {
+    this.#storeEntries(readDrafts("localStorage", HISTORY_KEY).filter((entry) => !matchesEntry(entry)));
   }
   #storeEntries(entries) {
     writeDrafts("localStorage", HISTORY_KEY, entries);
@@ -1051,9 +1127,11 @@ var QueryForm = class {
   #transientQuery;
   /** The text that a user left in the editor before a reload or a change of user. It stays that user's until it is edited. */
   #inheritedDraft;
+  #appliedToken = "";
   constructor(onSubmit) {
     this.#exampleSelect.append(...Object.keys(createExamples("")).map((title) => new Option(title)));
     this.#exampleSelect.addEventListener("change", () => this.#loadExample());
+    disableUndo(this.#tokenInput);
     this.#tokenInput.addEventListener("input", () => {
       this.#loadExample(this.#readDraft().rule ?? "");
       this.#applyToken();
@@ -1081,6 +1159,7 @@ var QueryForm = class {
     else this.#exampleSelect.selectedIndex = 1;
     this.#loadExample();
     this.#consumeFragment();
+    this.#applyToken();
   }
   getToken() {
     return this.#tokenInput.value.trim().replace(/^Bearer\s+/i, "");
@@ -1092,12 +1171,14 @@ var QueryForm = class {
   diagnoseError(error, request) {
     if (!(error instanceof LtqError)) return formatError(error);
     if (error.code === "invalid_token") {
+      this.#history.deleteAnonymousEntries(request?.query);
+      if (!this.getToken()) this.#transientQuery = request?.query;
       this.#tokenInput.ariaInvalid = "true";
       this.#tokenInput.focus();
       return this.getToken() ? `Replace the value of “Access token”. ${formatError(error)}` : "This cluster requires a token. Paste your JWT into “Access token”.";
     }
     const position = /^line (\d+), column (\d+):/.exec(error.message);
-    if (position && request.query === this.#readDraft().query) {
+    if (position && request && request.query === this.#readDraft().query) {
       this.#editor.markError(Number(position[1]), Number(position[2]));
     }
     return formatError(error);
@@ -1142,15 +1223,23 @@ var QueryForm = class {
   }
   /** Must follow the replacement of a draft, which otherwise enters the next user's history. */
   #applyToken() {
-    const userKey = findUserKey(this.getToken());
-    if (userKey !== this.#history.userKey) {
-      const inherited = { query: this.#readDraft().query, userKey: this.#findAuthorKey() };
-      if (inherited.userKey !== void 0 && inherited.userKey !== userKey) this.#transientQuery = inherited.query;
-      this.#inheritedDraft = inherited;
-      this.#history.changeUser(userKey);
-      this.#handleChange();
-    }
-    this.onTokenChange?.(this.getToken());
+    const token = this.getToken();
+    if (isUserChange(this.#appliedToken, token)) this.#changeUser(identifyUser(token));
+    this.#appliedToken = token;
+    this.#tokenInput.ariaInvalid = null;
+    getElement("user-note", HTMLElement).textContent = describeUser(token);
+    this.onTokenChange?.(token);
+  }
+  /** Another user gets only the query's text and rule. The options of an anonymous draft stay for its first token. */
+  #changeUser(userKey) {
+    const draft = this.#readDraft();
+    const authorKey = this.#findAuthorKey();
+    const hasOtherAuthor = authorKey !== void 0 && authorKey !== userKey;
+    if (hasOtherAuthor) this.#transientQuery = draft.query;
+    this.#inheritedDraft = { query: draft.query, userKey: authorKey };
+    this.#history.changeUser(userKey);
+    const sharedDraft = { query: draft.query, rule: draft.rule === "path" ? void 0 : draft.rule };
+    this.#writeDraft(hasOtherAuthor || this.#appliedToken ? sharedDraft : draft);
   }
   /** A link only fills in the form: it never runs a query with the user's token. */
   #consumeFragment() {
@@ -1200,8 +1289,11 @@ var DetailLoader = class {
   #status;
   #fetchDetail;
   #showDetail;
+  #onFailure;
   #controller = new AbortController();
-  constructor(name, fetchDetail, showDetail) {
+  /** `onFailure` is called after each failed attempt. */
+  constructor(name, fetchDetail, showDetail, onFailure) {
+    this.#onFailure = onFailure;
     this.#name = name;
     this.#status = getElement(`${name}-status`, HTMLElement);
     this.#fetchDetail = fetchDetail;
@@ -1215,7 +1307,10 @@ var DetailLoader = class {
   async loadDetail(queryId) {
     this.showPlaceholder(`Loading the ${this.#name}…`);
     const { signal } = this.#controller;
-    const onRetry = (cause) => this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`;
+    const onRetry = (cause) => {
+      this.#onFailure?.();
+      this.#status.textContent = `Retrying the ${this.#name} of query ${queryId}. ${formatError(cause)}`;
+    };
     try {
       const detail = await this.#fetchDetail(queryId, { signal, onRetry });
       signal.throwIfAborted();
@@ -1223,6 +1318,7 @@ var DetailLoader = class {
       this.#status.replaceChildren();
     } catch (error) {
       if (signal.aborted) return;
+      this.#onFailure?.();
       const message = `The ${this.#name} was not loaded. ${formatError(error)}`;
       this.#status.replaceChildren(createErrorNotice(message, queryId, () => void this.loadDetail(queryId)));
     }
@@ -1231,16 +1327,21 @@ var DetailLoader = class {
 
 // console/src/url-filter.ts
 var WEB_ID = /^((https?:\/\/[^#]+?\/)(?:profile\/)?[^/#]*)#/;
-function parseUrlFilter(input) {
-  const [, profileUrl, podUrl] = WEB_ID.exec(input.trim()) ?? [];
-  if (podUrl) {
-    return {
-      description: `, in ${podUrl} or linked from the profile`,
-      matchesEntry: (entry) => entry.url.startsWith(podUrl) || entry.discoveredFrom === profileUrl
-    };
+function filterByUrl(allEntries, input) {
+  const text = input.trim().replace(/^<(.*)>$/, "$1");
+  const url = /^https?:\/\/.+\//i.test(text) && URL.canParse(text) ? new URL(text).href : text;
+  const [, profileUrl, podUrl] = WEB_ID.exec(url) ?? [];
+  const substrings = [text, url].map((value) => value.replace(/#.*/, "").toLowerCase());
+  const entries = allEntries.filter(
+    (entry) => podUrl ? entry.url.startsWith(podUrl) || entry.discoveredFrom === profileUrl : substrings.some((substring) => entry.url.toLowerCase().includes(substring))
+  );
+  if (entries.length > 0 || !/^https?:\/\//.test(url)) {
+    return { description: podUrl ? `, in ${podUrl} or linked from the profile` : "", entries };
   }
-  const substring = input.trim().replace(/#.*/, "").toLowerCase();
-  return { description: "", matchesEntry: (entry) => entry.url.toLowerCase().includes(substring) };
+  return {
+    description: ". The query did not reach this URL. Containers above it, if any, are listed.",
+    entries: allEntries.filter((entry) => entry.url.endsWith("/") && url.startsWith(entry.url))
+  };
 }
 
 // console/src/virtual-list.ts
@@ -1364,6 +1465,11 @@ var ManifestView = class {
     this.setFilterOptions({}, {});
     this.#applyFilters();
   }
+  /** Keeps the filters. */
+  clearEntries() {
+    this.#entriesByUrl = void 0;
+    this.#renderMatches();
+  }
   hasEntries() {
     return this.#entriesByUrl !== void 0;
   }
@@ -1392,8 +1498,7 @@ var ManifestView = class {
   }
   #renderMatches() {
     const entries = [...this.#entriesByUrl?.values() ?? []];
-    const { description, matchesEntry } = parseUrlFilter(this.#urlFilter.value);
-    const urlMatches = entries.filter(matchesEntry);
+    const { description, entries: urlMatches } = filterByUrl(entries, this.#urlFilter.value);
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
     const matches = urlMatches.filter(
@@ -1481,19 +1586,27 @@ ${status.explanation ?? ""}` : "";
 var MAX_ROW_COUNT = 1e5;
 var MAX_TASK_DURATION_MS = 30;
 var QueryRun = class {
+  /** Undefined if the run resumes an existing query. */
   request;
+  #resumedId;
   #client;
   #stream;
   #controller = new AbortController();
   #listener;
   #isCancelling = false;
   #truncatedRows;
-  constructor(client, request, listener) {
-    this.request = request;
+  /** `source` is a request to submit, or the id of a query to resume. */
+  constructor(client, source, listener) {
+    this.request = typeof source === "string" ? void 0 : source;
+    this.#resumedId = typeof source === "string" ? source : void 0;
     this.#client = client;
     this.#listener = listener;
-    const { signal } = this.#controller;
-    this.#stream = client.streamQuery(request, { signal, onRetry: (cause) => this.#handleRetry(cause) });
+    const options = { signal: this.#controller.signal, onRetry: (cause) => this.#handleRetry(cause) };
+    this.#stream = typeof source === "string" ? client.resumeQuery(source, options) : client.streamQuery(source, options);
+  }
+  /** The id of the query, also before a resume is accepted. */
+  get resumableId() {
+    return this.id ?? this.#resumedId;
   }
   get id() {
     return this.#stream.id;
@@ -2035,17 +2148,21 @@ function isLimitOnlyReason(reasons) {
 }
 
 // console/src/query-runner.ts
+var RESUMABLE_CODES = ["unavailable", "invalid_token"];
+var RESUME_ADVICE = "Retry resumes the query. So does “Resume” with its id, in the console of any node.";
 var QueryRunner = class {
   #form;
   #cancelButton = getElement("cancel", HTMLButtonElement);
   #errorContainer = getElement("query-error", HTMLElement);
+  #idInput = getElement("query-id", HTMLInputElement);
   #results = new ResultsView();
   #manifest = new ManifestView();
   #traversal = new TraversalView((reason) => this.#manifest.showReason(reason));
   #manifestLoader = new DetailLoader(
     "manifest",
     (id, options) => this.#client.getManifest(id, options),
-    (manifest) => this.#manifest.setEntries(manifest.documents)
+    (manifest) => this.#manifest.setEntries(manifest.documents),
+    () => this.#manifest.clearEntries()
   );
   #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
   #client;
@@ -2054,6 +2171,10 @@ var QueryRunner = class {
     this.#client = client;
     this.#form = form2;
     this.#cancelButton.addEventListener("click", () => this.#cancelQuery());
+    getElement("resume-form", HTMLFormElement).addEventListener("submit", (event) => {
+      event.preventDefault();
+      void this.runQuery(this.#idInput.value.trim());
+    });
   }
   /** Cancels the previous user's query, with that user's client, and removes all that the page shows of it. */
   changeUser(client) {
@@ -2061,7 +2182,8 @@ var QueryRunner = class {
     const run = this.#run;
     this.#run = void 0;
     run?.abandonQuery();
-    if (run?.id) this.#errorContainer.replaceChildren();
+    this.#errorContainer.replaceChildren();
+    this.#idInput.value = "";
     this.#cancelButton.disabled = true;
     this.#results.resetView("Run a query to see its rows as they are found.");
     this.#traversal.showIdle();
@@ -2070,11 +2192,14 @@ var QueryRunner = class {
     showPlan(void 0);
     this.#planLoader.showPlaceholder("Run a query to see its plan.");
   }
-  async runQuery(request) {
-    if (this.#run?.isCancellable && JSON.stringify(this.#run.request) === JSON.stringify(request)) return;
+  /** `source` is a request to submit, or the id of a query to resume. */
+  async runQuery(source) {
+    const isResume = typeof source === "string";
+    const runningSource = isResume ? this.#run?.resumableId : this.#run?.request;
+    if (this.#run?.isCancellable && JSON.stringify(runningSource) === JSON.stringify(source)) return;
     this.#run?.abandonQuery();
-    this.#resetViews(this.#run?.request.query === request.query);
-    const run = new QueryRun(this.#client, request, {
+    this.#resetViews(!isResume && this.#run?.request?.query === source.query);
+    const run = new QueryRun(this.#client, source, {
       onEvent: (event) => {
         this.#traversal.showEvent(event);
         this.#results.showEvent(event, run);
@@ -2108,14 +2233,24 @@ var QueryRunner = class {
     this.#traversal.showState(state);
     this.#cancelButton.disabled = state === "Cancelling";
   }
-  #showOutcome({ id, request }, outcome) {
+  #showOutcome({ id, resumableId, request }, outcome) {
     this.#cancelButton.disabled = true;
     if (outcome.type !== "ended") {
       this.#results.showInterruption();
       this.#traversal.showInterruption(outcome);
     }
     if (outcome.type === "failed") {
-      this.#showError(this.#form.diagnoseError(outcome.error, request), () => this.#form.submitForm());
+      const message = this.#form.diagnoseError(outcome.error, request);
+      const isInterrupted = outcome.error instanceof LtqError && RESUMABLE_CODES.includes(outcome.error.code);
+      if (resumableId && (isInterrupted || !request)) {
+        this.#idInput.value = resumableId;
+        this.#showError(
+          isInterrupted ? `${message}. ${RESUME_ADVICE}` : message,
+          () => void this.runQuery(resumableId)
+        );
+      } else {
+        this.#showError(message, () => this.#form.submitForm());
+      }
     }
     if (id) void this.#planLoader.loadDetail(id);
     else this.#planLoader.showPlaceholder("The query was not accepted, so it has no plan.");
@@ -2127,7 +2262,7 @@ var QueryRunner = class {
     }
   }
   #showError(message, onRetry) {
-    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.id, onRetry));
+    this.#errorContainer.replaceChildren(createErrorNotice(message, this.#run?.resumableId, onRetry));
     this.#errorContainer.scrollIntoView({ block: "nearest" });
   }
 };
@@ -2162,32 +2297,18 @@ function initializeTabs(id, onSelect) {
   });
 }
 
-// console/src/user-session.ts
-var UserSession = class {
-  client;
-  #token;
-  constructor(server2, token) {
-    this.#token = token;
-    this.client = new LtqClient({ servers: [server2], getToken: () => this.#token });
-  }
-  /** Returns false, and keeps the previous token, if `token` is another user's. */
-  renewToken(token) {
-    if (findUserKey(token) !== findUserKey(this.#token)) return false;
-    this.#token = token;
-    return true;
-  }
-};
-
 // console/src/main.ts
 var server = new URL(".", location.href).href;
 var form = new QueryForm((request) => void runner.runQuery(request));
 var session = new UserSession(server, form.getToken());
 var runner = new QueryRunner(session.client, form);
+var clusterView = new ClusterView(server, () => form.getToken());
 form.onTokenChange = (token) => {
   if (session.renewToken(token)) return;
   session = new UserSession(server, token);
   runner.changeUser(session.client);
+  clusterView.discardToken();
+  clearUndoStack();
 };
-var clusterView = new ClusterView(server, () => form.getToken());
 initializeTabs("page-tabs", (tabId) => clusterView.setPolling(tabId === "cluster-tab"));
 initializeTabs("answer-tabs");
