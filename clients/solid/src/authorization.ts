@@ -58,11 +58,7 @@ async function authorizeKey(options: PodAccessOptions, popup: Window): Promise<P
     // The token goes to any pod, which could replay it if it were not bound to the key.
     if (tokens.token_type !== "dpop") throw new PodAccessError(`expected a DPoP token, got ${tokens.token_type}`);
     refreshToken = tokens.refresh_token ?? refreshToken;
-    return {
-      credential: await createDpopCredential(tokens.access_token, keyPair.privateKey),
-      requestedAtMs,
-      expiresAtMs: requestedAtMs + 1000 * (tokens.expires_in ?? DEFAULT_LIFETIME_SECONDS),
-    };
+    return createGrant(tokens, keyPair.privateKey, requestedAtMs);
   };
   const redeemCode = async () => {
     const reply = await oauth.authorizationCodeGrantRequest(
@@ -87,6 +83,21 @@ async function authorizeKey(options: PodAccessOptions, popup: Window): Promise<P
     return oauth.processRefreshTokenResponse(server, client, reply);
   };
   return new PodAccess(await requestGrant(redeemCode), () => requestGrant(refreshTokens));
+}
+
+/** ltq is told only an expiry that the issuer has stated: after a guess that is too late, it would trust a pod's refusals. */
+export async function createGrant(
+  tokens: Pick<oauth.TokenEndpointResponse, "access_token" | "expires_in">,
+  privateKey: CryptoKey,
+  requestedAtMs: number,
+): Promise<Grant> {
+  const expiresAtMs = requestedAtMs + 1000 * (tokens.expires_in ?? DEFAULT_LIFETIME_SECONDS);
+  const statedExpiryMs = tokens.expires_in === undefined ? undefined : expiresAtMs;
+  return {
+    credential: await createDpopCredential(tokens.access_token, privateKey, statedExpiryMs),
+    requestedAtMs,
+    expiresAtMs,
+  };
 }
 
 async function obtainClient(

@@ -3,19 +3,26 @@ export interface DpopCredential {
   type: "dpop";
   token: string;
   privateJwk: JsonWebKey;
+  /** An RFC 3339 time. Without it, ltq accepts only a JWT with `exp`. */
+  expiresAt?: string;
 }
 
 /** A `CryptoKey`, or a `KeyObject` of Node's. */
 export type PrivateKey = object;
 
 /** Returns the credential for `token`, which is bound to `privateKey`. The key must be extractable and on P-256. */
-export async function createDpopCredential(token: string, privateKey: PrivateKey): Promise<DpopCredential> {
+export async function createDpopCredential(
+  token: string,
+  privateKey: PrivateKey,
+  expiresAtMs?: number,
+): Promise<DpopCredential> {
   const privateJwk =
     "export" in privateKey
       ? (privateKey as { export(options: { format: "jwk" }): JsonWebKey }).export({ format: "jwk" })
       : await crypto.subtle.exportKey("jwk", privateKey as CryptoKey);
   if (privateJwk.crv !== "P-256") throw new TypeError("expected a DPoP key on the curve P-256");
-  return { type: "dpop", token, privateJwk };
+  const expiry = expiresAtMs === undefined ? {} : { expiresAt: new Date(expiresAtMs).toISOString() };
+  return { type: "dpop", token, privateJwk, ...expiry };
 }
 
 /** Returns the headers that authorize one request (RFC 9449). */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { scheduler } from "node:timers/promises";
 import { ResponseBodyError } from "oauth4webapi";
-import { sendTokenRequest } from "../src/authorization.js";
+import { createGrant, sendTokenRequest } from "../src/authorization.js";
 import { PodAccess, PodAccessError, type Grant } from "../src/pod-access.js";
 import { createPodAccess } from "../src/session-tokens.js";
 
@@ -93,3 +93,14 @@ for (const [code, expectedName] of Object.entries({
     );
   });
 }
+
+test("gives a credential the expiry that its issuer states, and no guessed one", async () => {
+  const { privateKey } = await crypto.subtle.generateKey({ name: "ECDSA", namedCurve: "P-256" }, true, ["sign"]);
+  const requestedAtMs = Date.UTC(2030, 0, 1);
+  const stated = await createGrant({ access_token: "opaque", expires_in: 90 }, privateKey, requestedAtMs);
+  const unstated = await createGrant({ access_token: "opaque" }, privateKey, requestedAtMs);
+  assert.deepEqual(
+    [stated.credential.expiresAt, unstated.credential.expiresAt],
+    ["2030-01-01T00:01:30.000Z", undefined],
+  );
+});
