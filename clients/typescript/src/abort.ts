@@ -32,3 +32,17 @@ export async function awaitCallback<T>(
     signal?.removeEventListener("abort", forwardAbort);
   }
 }
+
+export async function waitForDelay(delayMs: number, signal: AbortSignal | undefined): Promise<void> {
+  signal?.throwIfAborted();
+  await new Promise<void>((resolve) => {
+    const endWait = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", endWait);
+      resolve();
+    };
+    const timer = setTimeout(endWait, delayMs);
+    signal?.addEventListener("abort", endWait);
+  });
+  signal?.throwIfAborted();
+}

@@ -29,13 +29,13 @@ export class LtqClient {
   streamQuery(request: QueryRequest, options: SubmitOptions = {}): QueryStream {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
     const credential = new StreamCredential(request.podCredential, this.#owners);
-    return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
+    return new QueryStream(this, this.#createCall(options), { request, idempotencyKey }, credential);
   }
 
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id: string, options: ResumeOptions = {}): QueryStream {
     const credential = new StreamCredential(options.podCredential, this.#owners);
-    return new QueryStream(this.#createCall(options), { id }, credential);
+    return new QueryStream(this, this.#createCall(options), { id }, credential);
   }
 
   getStatus(id: string, options: CallOptions = {}): Promise<QueryStatus> {

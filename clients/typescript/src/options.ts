@@ -69,7 +69,7 @@ function normalizeServerUrl(server: string): string {
   return new URL(server).href.replace(/\/$/, "");
 }
 
-function requireRange(name: string, value: number, minimum: number, maximum: number): number {
+export function requireRange(name: string, value: number, minimum: number, maximum: number): number {
   if (!(value >= minimum && value <= maximum)) {
     throw new RangeError(`${name} must be in [${minimum}, ${maximum}], got ${value}`);
   }

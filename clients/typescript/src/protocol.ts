@@ -20,9 +20,10 @@ export interface Reachability {
   linkQueries?: string[];
 }
 
+/** `expiresAt` is an RFC 3339 time. A token that is no JWT with `exp` requires it. */
 export type PodCredential =
-  | { type: "bearer"; token: string }
-  | { type: "dpop"; token: string; privateJwk: object }
+  | { type: "bearer"; token: string; expiresAt?: string }
+  | { type: "dpop"; token: string; privateJwk: object; expiresAt?: string }
   | { type: "client_credentials"; issuer: string; clientId: string; clientSecret: string }
   | { type: "withheld" };
 
@@ -40,6 +41,20 @@ export interface QueryRequest {
   maxAgeSeconds?: number;
   previewRows?: number;
   podCredential?: PodCredential;
+  /** URLs that the traversal will probably reach. They are requested at once, and count only if it does. */
+  prefetch?: string[];
+  /** Lets `refresh` and `loadNextPage` reuse this query's documents. */
+  retainDocuments?: boolean;
+  /** The id of an earlier query of the same user, whose documents are reused or prefetched. */
+  previous?: string;
+  /** With `previous`, the greatest age of a document that is used without a request. Default 0. */
+  reuseSeconds?: number;
+  /** URLs that are read past every cache. */
+  changed?: string[];
+  /** How long every pending request must have been open for the `settled` event. Default 600. */
+  settleMs?: number;
+  /** A batch query uses only the capacity that interactive queries leave. */
+  priority?: "interactive" | "batch";
 }
 
 export type FailureReason =
@@ -57,7 +72,14 @@ export type SkipReason =
 
 export type Reason = FailureReason | SkipReason | "anonymous_copy";
 
-export type ManifestEntry = { url: string; discoveredFrom?: string; speculative?: true } & (
+/** A `reused` entry has the outcome and the `fetchedAt` of an earlier query. */
+export type ManifestEntry = {
+  url: string;
+  discoveredFrom?: string;
+  speculative?: true;
+  reused?: true;
+  fetchedAt?: string;
+} & (
   | {
       outcome: "read";
       sha256: string;
@@ -85,6 +107,8 @@ export interface AcceptedEvent {
   ordered: boolean;
   seeds: string[];
   reachability: Reachability;
+  /** Present if the request had `previous`. False if that query is unknown, expired or another user's. */
+  previousUsed?: boolean;
 }
 
 /** A final row. `rank` is its index in the sorted list at the time of its arrival. */
@@ -108,6 +132,12 @@ export interface ProgressEvent {
   counts: OutcomeCounts;
 }
 
+/** A hint that only stragglers remain, so later rows are rare. */
+export interface SettledEvent {
+  type: "settled";
+  documentsPending: number;
+}
+
 /** A triple pattern, and the failed or skipped documents in which or below which it was to be looked up. */
 export interface IncompletePattern {
   pattern: string;
@@ -118,7 +148,8 @@ export interface EndEvent {
   type: "end";
   status: Completeness;
   rowCount: number;
-  counts: OutcomeCounts;
+  /** A reused entry counts both in its outcome and in `reused`. */
+  counts: OutcomeCounts & { reused?: number };
   reasons: Partial<Record<Reason, number>>;
   unreadSeeds: string[];
   unmatchedPatterns: string[];
@@ -129,7 +160,7 @@ export interface EndEvent {
 }
 
 /** The server's `error` event is not a member: the client throws it as an LtqError. */
-export type QueryEvent = AcceptedEvent | RowEvent | PreviewEvent | ProgressEvent | EndEvent;
+export type QueryEvent = AcceptedEvent | RowEvent | PreviewEvent | ProgressEvent | SettledEvent | EndEvent;
 
 export interface QueryStatus {
   id: string;

@@ -1,5 +1,7 @@
+import type { LtqClient } from "./client.js";
 import { parseJsonObject, splitLines, type Problem } from "./decoding.js";
 import { LtqError } from "./error.js";
+import { createNextPageRequest, createRefreshRequest, type NextPageOptions, type RefreshOptions } from "./follow-up.js";
 import { formatQueryPath, QUERIES_PATH } from "./paths.js";
 import type { StreamCredential } from "./pod-credentials.js";
 import type {
@@ -9,14 +11,23 @@ import type {
   PodCredential,
   QueryEvent,
   QueryRequest,
+  RdfTerm,
   RowEvent,
 } from "./protocol.js";
 import { RankedList } from "./ranked-list.js";
 import type { ApiRequest, RetryingCall } from "./retrying-call.js";
+import { watchResult, type WatchOptions, type WatchUpdate } from "./watch.js";
 
-export interface QueryResult extends Omit<AcceptedEvent, "type">, Omit<EndEvent, "type"> {
+/** The methods are not enumerable, so a result can be cloned and serialized. */
+export interface QueryResult
+  extends Omit<AcceptedEvent, "type">, Omit<EndEvent, "type">, Pick<QueryStream, "refresh" | "loadNextPage"> {
   /** All rows in final order. */
   rows: readonly Bindings[];
+  /**
+   * Refreshes the query at intervals, and yields each result whose rows differ from the previous one's. It backs off
+   * while the cluster is busy or unavailable, and ends only with the loop, `signal` or a lasting error.
+   */
+  watch(options?: WatchOptions): AsyncGenerator<WatchUpdate, never>;
 }
 
 /** A query to submit, or an existing one. */
@@ -29,6 +40,8 @@ type WireEvent = QueryEvent | ({ type: "error" } & Problem);
  * Invariant: `accepted` comes first and once, each row comes once, and the iteration yields `end` or throws.
  */
 export class QueryStream implements AsyncIterable<QueryEvent> {
+  readonly #client: LtqClient;
+  readonly #request: QueryRequest | undefined;
   readonly #call: RetryingCall;
   readonly #credential: StreamCredential;
   readonly #rows = new RankedList<Bindings>();
@@ -36,8 +49,11 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
   #preview: readonly Bindings[] | undefined;
   #accepted: AcceptedEvent | undefined;
   #isStarted = false;
+  #isSettled = false;
 
-  constructor(call: RetryingCall, source: StreamSource, credential: StreamCredential) {
+  constructor(client: LtqClient, call: RetryingCall, source: StreamSource, credential: StreamCredential) {
+    this.#client = client;
+    this.#request = "request" in source ? source.request : undefined;
     this.#credential = credential;
     this.#call = call;
     this.#source = source;
@@ -58,6 +74,11 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     return this.#preview;
   }
 
+  /** Whether `settled` or `end` has arrived. */
+  get isSettled(): boolean {
+    return this.#isSettled;
+  }
+
   async *[Symbol.asyncIterator](): AsyncGenerator<QueryEvent, void> {
     if (this.#isStarted) throw new TypeError("a QueryStream can be iterated only once");
     this.#isStarted = true;
@@ -76,12 +97,42 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
     }
   }
 
-  /** Iterates the stream to its end. */
-  async collectResult(): Promise<QueryResult> {
+  /** Iterates the stream to its end, and passes each event to `onEvent`. */
+  async collectResult(onEvent?: (event: QueryEvent) => void): Promise<QueryResult> {
     for await (const event of this) {
-      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.rows };
+      onEvent?.(event);
+      if (event.type === "end" && this.#accepted) return this.#createResult(this.#accepted, event);
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
+  }
+
+  /** Returns a new query that repeats this one, starting from its documents. This one must be accepted, and may still run. */
+  refresh(options: RefreshOptions = {}): QueryStream {
+    return this.#client.streamQuery(createRefreshRequest(...this.#getSubmission(), options), options);
+  }
+
+  /** Like `refresh`, but `parameters` replace those of the same names, and documents are reused by default. */
+  loadNextPage(parameters: Record<string, RdfTerm>, options: NextPageOptions = {}): QueryStream {
+    return this.#client.streamQuery(createNextPageRequest(...this.#getSubmission(), parameters, options), options);
+  }
+
+  #getSubmission(): [request: QueryRequest, id: string] {
+    if (!this.#request) throw new TypeError("a resumed query has no request; call streamQuery with its id as previous");
+    if (!this.id) throw new TypeError("the query has no id before its accepted event");
+    return [this.#request, this.id];
+  }
+
+  #createResult(accepted: AcceptedEvent, end: EndEvent): QueryResult {
+    const result: QueryResult = {
+      ...accepted,
+      ...end,
+      rows: this.rows,
+      refresh: (options) => this.refresh(options),
+      loadNextPage: (parameters, options) => this.loadNextPage(parameters, options),
+      watch: (options = {}) => watchResult(this.#client, result, options),
+    };
+    const hidden = { enumerable: false };
+    return Object.defineProperties(result, { refresh: hidden, loadNextPage: hidden, watch: hidden });
   }
 
   /** Returns after `end`, and otherwise throws. */
@@ -138,7 +189,7 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       : { method: "GET", path, queryId };
   }
 
-  /** Returns false for an event that the caller must not see: a repeated `accepted`, or one of an unknown type. */
+  /** Returns false for an event that the caller must not see: a repeated `accepted` or `settled`, or one of an unknown type. */
   #applyEvent(event: QueryEvent): boolean {
     switch (event.type) {
       case "accepted":
@@ -155,7 +206,11 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
         return true;
       case "progress":
         return true;
+      case "settled":
+        if (this.#isSettled) return false;
+        return (this.#isSettled = true);
       case "end":
+        this.#isSettled = true;
         this.#requireRowCount("rowCount", event.rowCount);
         this.#preview = undefined;
         return true;

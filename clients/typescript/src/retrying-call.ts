@@ -1,4 +1,4 @@
-import { awaitCallback } from "./abort.js";
+import { awaitCallback, waitForDelay } from "./abort.js";
 import { joinChunks, parseProblem } from "./decoding.js";
 import { LtqError } from "./error.js";
 import { Exchange } from "./exchange.js";
@@ -189,18 +189,4 @@ export class RetryingCall {
 
 function formatAsciiJson(value: object): string {
   return JSON.stringify(value).replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
-}
-
-async function waitForDelay(delayMs: number, signal: AbortSignal | undefined): Promise<void> {
-  signal?.throwIfAborted();
-  await new Promise<void>((resolve) => {
-    const endWait = () => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", endWait);
-      resolve();
-    };
-    const timer = setTimeout(endWait, delayMs);
-    signal?.addEventListener("abort", endWait);
-  });
-  signal?.throwIfAborted();
 }
