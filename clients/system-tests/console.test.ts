@@ -478,13 +478,13 @@ test("drops the previous run's entries if the manifest of a rerun is not loaded"
   assert.equal(await page.getByRole("listbox").getByRole("option").count(), 0);
 });
 
-test("finds a post by its IRI in the manifest, or else the containers above it", async (context) => {
+test("finds a post by its IRI or URL in the manifest, or else the containers above it", async (context) => {
   pod.putDocument("/notes/", "<> :item <café> .");
   const page = await openPage(context, browser, cluster.consoleUrl);
   await page.getByRole("tab", { name: "Manifest" }).click();
   await submitQuery(page, `SELECT * { <${pod.url}/notes/> :item/:name ?name }`);
   await page.getByText("2 of 2 documents").waitFor();
-  const expectedPaths = { café: "caf%C3%A9", unlisted: "", "2027/unlisted#it": "" };
+  const expectedPaths = { café: "café", "caf%C3%A9": "café", unlisted: "", "2027/unlisted#it": "" };
   for (const [path, expectedPath] of Object.entries(expectedPaths)) {
     for (const input of [`${pod.url}/notes/${path}`, ` <${pod.url}/notes/${path}>`]) {
       await page.getByLabel("Filter by URL").fill(input);

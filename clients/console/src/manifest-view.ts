@@ -83,7 +83,9 @@ export class ManifestView {
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
     const matches = urlMatches.filter(
-      (entry) => (!outcome || entry.outcome === outcome) && (!reason || ("reason" in entry && entry.reason === reason)),
+      (entry) =>
+        (!outcome || entry.outcome === outcome || (outcome === "reused" && entry.reused)) &&
+        (!reason || ("reason" in entry && entry.reason === reason)),
     );
     const hiddenCount = urlMatches.length - matches.length;
     const countText = `${matches.length.toLocaleString()} of ${formatCount(entries.length, "document")}`;
@@ -153,7 +155,7 @@ function createCells(entry: ManifestEntry): HTMLElement[] {
       createElement("span", "muted", origin),
       createElement("span", "", createIsolatedText(entry.url.slice(origin.length))),
     ),
-    createElement("span", "muted", summarizeEntry(entry)),
+    createElement("span", "muted", [summarizeEntry(entry), entry.reused && "reused"].filter(Boolean).join(", ")),
   ];
 }
 

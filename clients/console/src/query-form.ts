@@ -186,6 +186,9 @@ export class QueryForm {
       maxAgeSeconds: readNumber("maxAgeSeconds"),
       timeoutMs: readNumber("timeoutMs"),
       fetchTimeoutMs: readNumber("fetchTimeoutMs"),
+      retainDocuments: readText("reuseSeconds") ? true : undefined,
+      reuseSeconds: readNumber("reuseSeconds"),
+      changed: readList("changed"),
     };
   }
 }

@@ -31,7 +31,10 @@ export class QueryRunner {
   );
   readonly #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
   #client: LtqClient;
+  #source: QueryRequest | string | undefined;
   #run: QueryRun | undefined;
+  /** The current user's last accepted query. */
+  #previousId: string | undefined;
 
   constructor(client: LtqClient, form: QueryForm) {
     this.#client = client;
@@ -47,7 +50,7 @@ export class QueryRunner {
   changeUser(client: LtqClient): void {
     this.#client = client;
     const run = this.#run;
-    this.#run = undefined;
+    this.#run = this.#previousId = undefined;
     run?.abandonQuery();
     this.#errorContainer.replaceChildren();
     this.#idInput.value = "";
@@ -63,15 +66,18 @@ export class QueryRunner {
   /** `source` is a request to submit, or the id of a query to resume. */
   async runQuery(source: QueryRequest | string): Promise<void> {
     const isResume = typeof source === "string";
-    const runningSource = isResume ? this.#run?.resumableId : this.#run?.request;
-    if (this.#run?.isCancellable && JSON.stringify(runningSource) === JSON.stringify(source)) return;
+    if (this.#run?.isCancellable && JSON.stringify(this.#source) === JSON.stringify(source)) return;
+    this.#source = source;
     this.#run?.abandonQuery();
     this.#resetViews(!isResume && this.#run?.request?.query === source.query);
-    const run: QueryRun = new QueryRun(this.#client, source, {
+    const run: QueryRun = new QueryRun(this.#client, isResume ? source : this.#addPrevious(source), {
       onEvent: (event) => {
         this.#traversal.showEvent(event);
         this.#results.showEvent(event, run);
-        if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
+        if (event.type === "accepted") {
+          this.#previousId = event.id;
+          void this.#planLoader.loadDetail(event.id);
+        }
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
       },
       onState: (state) => this.#showState(state),
@@ -81,6 +87,12 @@ export class QueryRunner {
     this.#run = run;
     const outcome = await run.readEvents();
     if (this.#run === run) this.#showOutcome(run, outcome);
+  }
+
+  /** `reuseSeconds` refers to the last run, and is invalid without one. */
+  #addPrevious(request: QueryRequest): QueryRequest {
+    if (request.reuseSeconds === undefined) return request;
+    return this.#previousId ? { ...request, previous: this.#previousId } : { ...request, reuseSeconds: undefined };
   }
 
   #cancelQuery(): void {

@@ -13,6 +13,8 @@ export class TraversalView {
   readonly #onSelectReason: (reason: string) => void;
   #startMs = 0;
   #firstRowMs: number | undefined;
+  #settledMs: number | undefined;
+  #reusedCount: number | undefined;
   #rowCount = 0;
   #isAsk = false;
   #latestSample: Sample = { elapsedMs: 0, counts: {} };
@@ -29,7 +31,7 @@ export class TraversalView {
 
   resetView(): void {
     this.#startMs = performance.now();
-    this.#firstRowMs = undefined;
+    this.#firstRowMs = this.#settledMs = this.#reusedCount = undefined;
     this.#rowCount = 0;
     this.#chart.clearSamples();
     this.#explanation.replaceChildren();
@@ -45,14 +47,20 @@ export class TraversalView {
       this.#rowCount++;
     } else if (event.type === "progress") {
       this.#addSample({ elapsedMs, counts: { ...event.counts, pending: event.documentsPending } });
+    } else if (event.type === "settled") {
+      this.#settledMs = elapsedMs;
+      if (this.#label.textContent === "Running") this.showState("Running");
+      this.#renderStatistics({ ...this.#latestSample, elapsedMs });
     } else if (event.type === "end") {
+      this.#reusedCount = event.counts.reused;
       this.#addSample({ elapsedMs, counts: event.counts });
       this.#explainEnd(event);
     }
   }
 
   showState(state: RunState): void {
-    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", state));
+    const text = state === "Running" && this.#settledMs !== undefined ? "Settled, waiting for stragglers" : state;
+    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", text));
   }
 
   /** Labels a stream that stopped without an `end` event. */
@@ -87,7 +95,9 @@ export class TraversalView {
       ...createDefinitions({
         Rows: this.#rowCount.toLocaleString(),
         "Documents read": (counts.read ?? 0).toLocaleString(),
+        ...(this.#reusedCount === undefined ? {} : { Reused: this.#reusedCount.toLocaleString() }),
         "First row": this.#firstRowMs === undefined ? "–" : formatSeconds(this.#firstRowMs),
+        Settled: this.#settledMs === undefined ? "–" : formatSeconds(this.#settledMs),
         Elapsed: formatSeconds(elapsedMs),
       }),
     );

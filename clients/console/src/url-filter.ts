@@ -15,20 +15,29 @@ export interface UrlMatches {
  */
 export function filterByUrl(allEntries: readonly ManifestEntry[], input: string): UrlMatches {
   const text = input.trim().replace(/^<(.*)>$/, "$1");
-  // The manifest has URLs, whereas rows have IRIs, which may have an upper-case host or non-ASCII characters.
-  const url = /^https?:\/\/.+\//i.test(text) && URL.canParse(text) ? new URL(text).href : text;
-  const [, profileUrl, podUrl] = WEB_ID.exec(url) ?? [];
-  const substrings = [text, url].map((value) => value.replace(/#.*/, "").toLowerCase());
-  const entries = allEntries.filter((entry) =>
-    podUrl
-      ? entry.url.startsWith(podUrl) || entry.discoveredFrom === profileUrl
-      : substrings.some((substring) => entry.url.toLowerCase().includes(substring)),
+  const iri = decodeUrl(text);
+  const [, profileIri, podIri] = WEB_ID.exec(iri) ?? [];
+  const substring = iri.replace(/#.*/, "").toLowerCase();
+  const entries = allEntries.filter(({ url, discoveredFrom = "" }) =>
+    podIri
+      ? decodeUrl(url).startsWith(podIri) || decodeUrl(discoveredFrom) === profileIri
+      : decodeUrl(url).toLowerCase().includes(substring),
   );
-  if (entries.length > 0 || !/^https?:\/\//.test(url)) {
-    return { description: podUrl ? `, in ${podUrl} or linked from the profile` : "", entries };
+  if (entries.length > 0 || !/^https?:\/\/.+\/./.test(iri)) {
+    return { description: podIri ? `, in ${podIri} or linked from the profile` : "", entries };
   }
   return {
     description: ". The query did not reach this URL. Containers above it, if any, are listed.",
-    entries: allEntries.filter((entry) => entry.url.endsWith("/") && url.startsWith(entry.url)),
+    entries: allEntries.filter(({ url }) => url.endsWith("/") && iri.startsWith(decodeUrl(url))),
   };
+}
+
+/** The manifest has a URL as its link spells it, whereas a browser copies it with percent-escapes. */
+function decodeUrl(url: string): string {
+  try {
+    return url.includes("%") ? decodeURI(url) : url;
+  } catch {
+    // An escape is incomplete or not UTF-8.
+    return url;
+  }
 }

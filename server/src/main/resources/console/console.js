@@ -206,6 +206,17 @@ function findUser(credential) {
   }
 }
 
+// typescript/src/follow-up.ts
+var NEXT_PAGE_REUSE_SECONDS = 60;
+function createRefreshRequest(request, previous, options) {
+  const { changed, reuseSeconds } = options;
+  return { ...request, retainDocuments: true, previous, changed, reuseSeconds, prefetch: void 0 };
+}
+function createNextPageRequest(request, previous, parameters, { reuseSeconds = NEXT_PAGE_REUSE_SECONDS }) {
+  const pageRequest = { ...request, parameters: { ...request.parameters, ...parameters } };
+  return createRefreshRequest(pageRequest, previous, { reuseSeconds });
+}
+
 // typescript/src/ranked-list.ts
 var MAX_BLOCK_LENGTH = 512;
 var RankedList = class {
@@ -238,8 +249,154 @@ var RankedList = class {
   }
 };
 
+// typescript/src/abort.ts
+function raceWithSignal(operation, signal) {
+  return new Promise((resolve, reject) => {
+    const rejectOperation = () => reject(signal.reason);
+    if (signal.aborted) rejectOperation();
+    signal.addEventListener("abort", rejectOperation);
+    void Promise.resolve(operation).then(resolve, reject).finally(() => signal.removeEventListener("abort", rejectOperation));
+  });
+}
+async function awaitCallback(name, result, timeoutMs, signal) {
+  const controller = new AbortController();
+  const forwardAbort = () => controller.abort(signal?.reason);
+  const timer = setTimeout(
+    () => controller.abort(new DOMException(`no result from ${name} for ${timeoutMs} ms`, "TimeoutError")),
+    timeoutMs
+  );
+  if (signal?.aborted) forwardAbort();
+  signal?.addEventListener("abort", forwardAbort);
+  try {
+    return await raceWithSignal(result, controller.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", forwardAbort);
+  }
+}
+async function waitForDelay(delayMs, signal) {
+  signal?.throwIfAborted();
+  await new Promise((resolve) => {
+    const endWait = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", endWait);
+      resolve();
+    };
+    const timer = setTimeout(endWait, delayMs);
+    signal?.addEventListener("abort", endWait);
+  });
+  signal?.throwIfAborted();
+}
+
+// typescript/src/row-tracker.ts
+var RowTracker = class {
+  #current;
+  #unconfirmed = [];
+  constructor(rows, documents) {
+    this.#current = trackRows(rows, documents);
+  }
+  /** False if `applyAnswer(rows)` can report no change, whatever the manifest. */
+  needsManifest(rows) {
+    if (this.#unconfirmed.length > 0 || rows.length !== this.#current.length) return true;
+    return subtractRows(trackRows(rows, void 0), this.#current).length > 0;
+  }
+  /** Returns undefined if no row was added, removed or newly unconfirmed. */
+  applyAnswer(rows, documents) {
+    const next = trackRows(rows, documents);
+    const added = subtractRows(next, this.#current);
+    const vanished = subtractRows(this.#current, next);
+    const missing = [...subtractRows(this.#unconfirmed, added), ...vanished];
+    const unreadUrls = new Set(documents.filter(isUnread).map(({ url }) => url));
+    const isUnconfirmed = ({ sourceUrls }) => sourceUrls?.some((url) => unreadUrls.has(url)) ?? unreadUrls.size > 0;
+    const removed = missing.filter((tracked) => !isUnconfirmed(tracked));
+    this.#current = next;
+    this.#unconfirmed = missing.filter(isUnconfirmed);
+    if (added.length + vanished.length + removed.length === 0) return void 0;
+    const listRows = (tracked) => tracked.map(({ row }) => row);
+    return { addedRows: listRows(added), removedRows: listRows(removed), unconfirmedRows: listRows(this.#unconfirmed) };
+  }
+};
+function isUnread(entry) {
+  const isAnonymousCopy = entry.outcome === "read" && entry.reason === "anonymous_copy";
+  return !entry.speculative && (entry.outcome === "failed" || entry.outcome === "skipped" || isAnonymousCopy);
+}
+function trackRows(rows, documents) {
+  const entriesByUrl = documents && new Map(documents.map((entry) => [entry.url, entry]));
+  return rows.map((row) => ({ row, sourceUrls: entriesByUrl && listSourceUrls(row, entriesByUrl) }));
+}
+function listSourceUrls(row, entriesByUrl) {
+  const urls = new Set(Object.values(row).flatMap((term) => term?.type === "uri" ? toDocumentUrl(term.value) : []));
+  for (const url of urls) {
+    const entry = entriesByUrl.get(url);
+    if (entry?.discoveredFrom) urls.add(entry.discoveredFrom);
+    if (entry?.outcome === "redirected") urls.add(toDocumentUrl(entry.location));
+  }
+  return [...urls];
+}
+function toDocumentUrl(iri) {
+  return iri.replace(/#.*/s, "");
+}
+function subtractRows(minuend, subtrahend) {
+  const countsByKey = /* @__PURE__ */ new Map();
+  for (const key of subtrahend.map(createRowKey)) countsByKey.set(key, (countsByKey.get(key) ?? 0) + 1);
+  return minuend.filter((tracked) => {
+    const key = createRowKey(tracked);
+    const count = countsByKey.get(key) ?? 0;
+    countsByKey.set(key, count - 1);
+    return count <= 0;
+  });
+}
+function createRowKey({ row }) {
+  return JSON.stringify(Object.entries(row).sort(([first], [second]) => first < second ? -1 : 1));
+}
+
+// typescript/src/watch.ts
+var DEFAULT_INTERVAL_MS = 3e4;
+var MIN_BACKOFF_MS = 1e3;
+var MAX_BACKOFF_MS = 6e4;
+var JITTER_SHARE = 0.25;
+var TEMPORARY_CODES = ["busy", "unavailable", "query_not_found", "required_document_unavailable"];
+async function* watchResult(client, initial, options) {
+  const { intervalMs = DEFAULT_INTERVAL_MS, reuseSeconds, signal, onRetry } = options;
+  requireRange("intervalMs", intervalMs, 1, MAX_TIMER_DELAY_MS / 2);
+  const addJitter = (delayMs2) => delayMs2 * (1 + Math.random() * JITTER_SHARE);
+  const loadDocuments = async (id) => (await client.getManifest(id, { signal, onRetry })).documents;
+  const initialDocuments = await loadDocuments(initial.id).catch((error) => {
+    if (!isTemporary(error)) throw error;
+    return void 0;
+  });
+  const tracker = new RowTracker(initial.rows, initialDocuments);
+  let latest = initial;
+  let backoffMs = intervalMs;
+  let delayMs = addJitter(intervalMs);
+  for (; ; ) {
+    await waitForDelay(delayMs, signal);
+    let changes;
+    try {
+      latest = await latest.refresh({ reuseSeconds, signal, onRetry }).collectResult();
+      if (tracker.needsManifest(latest.rows)) {
+        changes = tracker.applyAnswer(latest.rows, await loadDocuments(latest.id));
+      }
+      backoffMs = intervalMs;
+      delayMs = addJitter(intervalMs);
+    } catch (error) {
+      if (!isTemporary(error)) throw error;
+      const doubledMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+      backoffMs = Math.max(doubledMs, intervalMs, error.retryAfterMs ?? MIN_BACKOFF_MS);
+      delayMs = addJitter(backoffMs);
+      onRetry?.(error, delayMs);
+    }
+    if (changes) yield Object.assign(latest, changes);
+  }
+}
+function isTemporary(error) {
+  return error instanceof LtqError && TEMPORARY_CODES.includes(error.code);
+}
+
 // typescript/src/query-stream.ts
 var QueryStream = class {
+  #client;
+  #request;
   #call;
   #credential;
   #rows = new RankedList();
@@ -247,7 +404,10 @@ var QueryStream = class {
   #preview;
   #accepted;
   #isStarted = false;
-  constructor(call, source, credential) {
+  #isSettled = false;
+  constructor(client, call, source, credential) {
+    this.#client = client;
+    this.#request = "request" in source ? source.request : void 0;
     this.#credential = credential;
     this.#call = call;
     this.#source = source;
@@ -263,6 +423,10 @@ var QueryStream = class {
   /** The latest preview, until `end`. It has only the first `previewRows` rows, which may include final ones. */
   get preview() {
     return this.#preview;
+  }
+  /** Whether `settled` or `end` has arrived. */
+  get isSettled() {
+    return this.#isSettled;
   }
   async *[Symbol.asyncIterator]() {
     if (this.#isStarted) throw new TypeError("a QueryStream can be iterated only once");
@@ -281,12 +445,38 @@ var QueryStream = class {
       renewalController.abort();
     }
   }
-  /** Iterates the stream to its end. */
-  async collectResult() {
+  /** Iterates the stream to its end, and passes each event to `onEvent`. */
+  async collectResult(onEvent) {
     for await (const event of this) {
-      if (event.type === "end" && this.#accepted) return { ...this.#accepted, ...event, rows: this.rows };
+      onEvent?.(event);
+      if (event.type === "end" && this.#accepted) return this.#createResult(this.#accepted, event);
     }
     throw new LtqError("invalid_response", "the stream had no accepted event");
+  }
+  /** Returns a new query that repeats this one, starting from its documents. This one must be accepted, and may still run. */
+  refresh(options = {}) {
+    return this.#client.streamQuery(createRefreshRequest(...this.#getSubmission(), options), options);
+  }
+  /** Like `refresh`, but `parameters` replace those of the same names, and documents are reused by default. */
+  loadNextPage(parameters, options = {}) {
+    return this.#client.streamQuery(createNextPageRequest(...this.#getSubmission(), parameters, options), options);
+  }
+  #getSubmission() {
+    if (!this.#request) throw new TypeError("a resumed query has no request; call streamQuery with its id as previous");
+    if (!this.id) throw new TypeError("the query has no id before its accepted event");
+    return [this.#request, this.id];
+  }
+  #createResult(accepted, end) {
+    const result = {
+      ...accepted,
+      ...end,
+      rows: this.rows,
+      refresh: (options) => this.refresh(options),
+      loadNextPage: (parameters, options) => this.loadNextPage(parameters, options),
+      watch: (options = {}) => watchResult(this.#client, result, options)
+    };
+    const hidden = { enumerable: false };
+    return Object.defineProperties(result, { refresh: hidden, loadNextPage: hidden, watch: hidden });
   }
   /** Returns after `end`, and otherwise throws. */
   async *#readConnection(renewalSignal) {
@@ -335,7 +525,7 @@ var QueryStream = class {
     const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
     return podCredential ? { method: "POST", path, queryId, body: { podCredential } } : { method: "GET", path, queryId };
   }
-  /** Returns false for an event that the caller must not see: a repeated `accepted`, or one of an unknown type. */
+  /** Returns false for an event that the caller must not see: a repeated `accepted` or `settled`, or one of an unknown type. */
   #applyEvent(event) {
     switch (event.type) {
       case "accepted":
@@ -352,7 +542,11 @@ var QueryStream = class {
         return true;
       case "progress":
         return true;
+      case "settled":
+        if (this.#isSettled) return false;
+        return this.#isSettled = true;
       case "end":
+        this.#isSettled = true;
         this.#requireRowCount("rowCount", event.rowCount);
         this.#preview = void 0;
         return true;
@@ -373,32 +567,6 @@ var QueryStream = class {
     }
   }
 };
-
-// typescript/src/abort.ts
-function raceWithSignal(operation, signal) {
-  return new Promise((resolve, reject) => {
-    const rejectOperation = () => reject(signal.reason);
-    if (signal.aborted) rejectOperation();
-    signal.addEventListener("abort", rejectOperation);
-    void Promise.resolve(operation).then(resolve, reject).finally(() => signal.removeEventListener("abort", rejectOperation));
-  });
-}
-async function awaitCallback(name, result, timeoutMs, signal) {
-  const controller = new AbortController();
-  const forwardAbort = () => controller.abort(signal?.reason);
-  const timer = setTimeout(
-    () => controller.abort(new DOMException(`no result from ${name} for ${timeoutMs} ms`, "TimeoutError")),
-    timeoutMs
-  );
-  if (signal?.aborted) forwardAbort();
-  signal?.addEventListener("abort", forwardAbort);
-  try {
-    return await raceWithSignal(result, controller.signal);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", forwardAbort);
-  }
-}
 
 // typescript/src/exchange.ts
 var Exchange = class {
@@ -459,7 +627,7 @@ function isNetworkError(error) {
 // typescript/src/retrying-call.ts
 var BACKOFF_STEP_MS = 50;
 var EARLY_BACKOFF_MS = 250;
-var MAX_BACKOFF_MS = 2e3;
+var MAX_BACKOFF_MS2 = 2e3;
 var OUTAGE_PER_BACKOFF = 4;
 var DEFAULT_RETRY_AFTER_MS = 1e3;
 var MAX_BUSY_BACKOFF_MS = 8e3;
@@ -567,7 +735,7 @@ var RetryingCall = class _RetryingCall {
     switch (error.code) {
       case "unavailable": {
         const earlyMs = Math.min(this.#failureCount * BACKOFF_STEP_MS, EARLY_BACKOFF_MS);
-        const backoffMs = Math.max(earlyMs, Math.min(outageMs / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MS));
+        const backoffMs = Math.max(earlyMs, Math.min(outageMs / OUTAGE_PER_BACKOFF, MAX_BACKOFF_MS2));
         return outageMs < this.#config.retryTimeoutMs ? backoffMs * jitterFactor : void 0;
       }
       case "busy": {
@@ -607,19 +775,6 @@ var RetryingCall = class _RetryingCall {
 function formatAsciiJson(value) {
   return JSON.stringify(value).replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }
-async function waitForDelay(delayMs, signal) {
-  signal?.throwIfAborted();
-  await new Promise((resolve) => {
-    const endWait = () => {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", endWait);
-      resolve();
-    };
-    const timer = setTimeout(endWait, delayMs);
-    signal?.addEventListener("abort", endWait);
-  });
-  signal?.throwIfAborted();
-}
 
 // typescript/src/server-selector.ts
 var FAILURE_PENALTY_MS = 1e4;
@@ -657,12 +812,12 @@ var LtqClient = class {
   streamQuery(request, options = {}) {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
     const credential = new StreamCredential(request.podCredential, this.#owners);
-    return new QueryStream(this.#createCall(options), { request, idempotencyKey }, credential);
+    return new QueryStream(this, this.#createCall(options), { request, idempotencyKey }, credential);
   }
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id, options = {}) {
     const credential = new StreamCredential(options.podCredential, this.#owners);
-    return new QueryStream(this.#createCall(options), { id }, credential);
+    return new QueryStream(this, this.#createCall(options), { id }, credential);
   }
   getStatus(id, options = {}) {
     return this.#requestJson({ method: "GET", queryId: id, path: formatQueryPath(id) }, options);
@@ -1271,7 +1426,10 @@ var QueryForm = class {
       maxDocuments: readNumber("maxDocuments"),
       maxAgeSeconds: readNumber("maxAgeSeconds"),
       timeoutMs: readNumber("timeoutMs"),
-      fetchTimeoutMs: readNumber("fetchTimeoutMs")
+      fetchTimeoutMs: readNumber("fetchTimeoutMs"),
+      retainDocuments: readText("reuseSeconds") ? true : void 0,
+      reuseSeconds: readNumber("reuseSeconds"),
+      changed: readList("changed")
     };
   }
 };
@@ -1329,19 +1487,26 @@ var DetailLoader = class {
 var WEB_ID = /^((https?:\/\/[^#]+?\/)(?:profile\/)?[^/#]*)#/;
 function filterByUrl(allEntries, input) {
   const text = input.trim().replace(/^<(.*)>$/, "$1");
-  const url = /^https?:\/\/.+\//i.test(text) && URL.canParse(text) ? new URL(text).href : text;
-  const [, profileUrl, podUrl] = WEB_ID.exec(url) ?? [];
-  const substrings = [text, url].map((value) => value.replace(/#.*/, "").toLowerCase());
+  const iri = decodeUrl(text);
+  const [, profileIri, podIri] = WEB_ID.exec(iri) ?? [];
+  const substring = iri.replace(/#.*/, "").toLowerCase();
   const entries = allEntries.filter(
-    (entry) => podUrl ? entry.url.startsWith(podUrl) || entry.discoveredFrom === profileUrl : substrings.some((substring) => entry.url.toLowerCase().includes(substring))
+    ({ url, discoveredFrom = "" }) => podIri ? decodeUrl(url).startsWith(podIri) || decodeUrl(discoveredFrom) === profileIri : decodeUrl(url).toLowerCase().includes(substring)
   );
-  if (entries.length > 0 || !/^https?:\/\//.test(url)) {
-    return { description: podUrl ? `, in ${podUrl} or linked from the profile` : "", entries };
+  if (entries.length > 0 || !/^https?:\/\/.+\/./.test(iri)) {
+    return { description: podIri ? `, in ${podIri} or linked from the profile` : "", entries };
   }
   return {
     description: ". The query did not reach this URL. Containers above it, if any, are listed.",
-    entries: allEntries.filter((entry) => entry.url.endsWith("/") && url.startsWith(entry.url))
+    entries: allEntries.filter(({ url }) => url.endsWith("/") && iri.startsWith(decodeUrl(url)))
   };
+}
+function decodeUrl(url) {
+  try {
+    return url.includes("%") ? decodeURI(url) : url;
+  } catch {
+    return url;
+  }
 }
 
 // console/src/virtual-list.ts
@@ -1502,7 +1667,7 @@ var ManifestView = class {
     const outcome = this.#outcomeFilter.value;
     const reason = this.#reasonFilter.value;
     const matches = urlMatches.filter(
-      (entry) => (!outcome || entry.outcome === outcome) && (!reason || "reason" in entry && entry.reason === reason)
+      (entry) => (!outcome || entry.outcome === outcome || outcome === "reused" && entry.reused) && (!reason || "reason" in entry && entry.reason === reason)
     );
     const hiddenCount = urlMatches.length - matches.length;
     const countText = `${matches.length.toLocaleString()} of ${formatCount(entries.length, "document")}`;
@@ -1561,7 +1726,7 @@ function createCells(entry) {
       createElement("span", "muted", origin),
       createElement("span", "", createIsolatedText(entry.url.slice(origin.length)))
     ),
-    createElement("span", "muted", summarizeEntry(entry))
+    createElement("span", "muted", [summarizeEntry(entry), entry.reused && "reused"].filter(Boolean).join(", "))
   ];
 }
 function summarizeEntry(entry) {
@@ -2043,6 +2208,8 @@ var TraversalView = class {
   #onSelectReason;
   #startMs = 0;
   #firstRowMs;
+  #settledMs;
+  #reusedCount;
   #rowCount = 0;
   #isAsk = false;
   #latestSample = { elapsedMs: 0, counts: {} };
@@ -2056,7 +2223,7 @@ var TraversalView = class {
   }
   resetView() {
     this.#startMs = performance.now();
-    this.#firstRowMs = void 0;
+    this.#firstRowMs = this.#settledMs = this.#reusedCount = void 0;
     this.#rowCount = 0;
     this.#chart.clearSamples();
     this.#explanation.replaceChildren();
@@ -2071,13 +2238,19 @@ var TraversalView = class {
       this.#rowCount++;
     } else if (event.type === "progress") {
       this.#addSample({ elapsedMs, counts: { ...event.counts, pending: event.documentsPending } });
+    } else if (event.type === "settled") {
+      this.#settledMs = elapsedMs;
+      if (this.#label.textContent === "Running") this.showState("Running");
+      this.#renderStatistics({ ...this.#latestSample, elapsedMs });
     } else if (event.type === "end") {
+      this.#reusedCount = event.counts.reused;
       this.#addSample({ elapsedMs, counts: event.counts });
       this.#explainEnd(event);
     }
   }
   showState(state) {
-    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", state));
+    const text = state === "Running" && this.#settledMs !== void 0 ? "Settled, waiting for stragglers" : state;
+    this.#setLabel(createBadge(state === "Running" || state === "Cancelling" ? "neutral" : "warning", text));
   }
   /** Labels a stream that stopped without an `end` event. */
   showInterruption(outcome) {
@@ -2107,7 +2280,9 @@ var TraversalView = class {
       ...createDefinitions({
         Rows: this.#rowCount.toLocaleString(),
         "Documents read": (counts.read ?? 0).toLocaleString(),
+        ...this.#reusedCount === void 0 ? {} : { Reused: this.#reusedCount.toLocaleString() },
         "First row": this.#firstRowMs === void 0 ? "–" : formatSeconds(this.#firstRowMs),
+        Settled: this.#settledMs === void 0 ? "–" : formatSeconds(this.#settledMs),
         Elapsed: formatSeconds(elapsedMs)
       })
     );
@@ -2166,7 +2341,10 @@ var QueryRunner = class {
   );
   #planLoader = new DetailLoader("plan", (id, options) => this.#client.getStatus(id, options), showPlan);
   #client;
+  #source;
   #run;
+  /** The current user's last accepted query. */
+  #previousId;
   constructor(client, form2) {
     this.#client = client;
     this.#form = form2;
@@ -2180,7 +2358,7 @@ var QueryRunner = class {
   changeUser(client) {
     this.#client = client;
     const run = this.#run;
-    this.#run = void 0;
+    this.#run = this.#previousId = void 0;
     run?.abandonQuery();
     this.#errorContainer.replaceChildren();
     this.#idInput.value = "";
@@ -2195,15 +2373,18 @@ var QueryRunner = class {
   /** `source` is a request to submit, or the id of a query to resume. */
   async runQuery(source) {
     const isResume = typeof source === "string";
-    const runningSource = isResume ? this.#run?.resumableId : this.#run?.request;
-    if (this.#run?.isCancellable && JSON.stringify(runningSource) === JSON.stringify(source)) return;
+    if (this.#run?.isCancellable && JSON.stringify(this.#source) === JSON.stringify(source)) return;
+    this.#source = source;
     this.#run?.abandonQuery();
     this.#resetViews(!isResume && this.#run?.request?.query === source.query);
-    const run = new QueryRun(this.#client, source, {
+    const run = new QueryRun(this.#client, isResume ? source : this.#addPrevious(source), {
       onEvent: (event) => {
         this.#traversal.showEvent(event);
         this.#results.showEvent(event, run);
-        if (event.type === "accepted") void this.#planLoader.loadDetail(event.id);
+        if (event.type === "accepted") {
+          this.#previousId = event.id;
+          void this.#planLoader.loadDetail(event.id);
+        }
         if (event.type === "end") this.#manifest.setFilterOptions(event.counts, event.reasons);
       },
       onState: (state) => this.#showState(state),
@@ -2212,6 +2393,11 @@ var QueryRunner = class {
     this.#run = run;
     const outcome = await run.readEvents();
     if (this.#run === run) this.#showOutcome(run, outcome);
+  }
+  /** `reuseSeconds` refers to the last run, and is invalid without one. */
+  #addPrevious(request) {
+    if (request.reuseSeconds === void 0) return request;
+    return this.#previousId ? { ...request, previous: this.#previousId } : { ...request, reuseSeconds: void 0 };
   }
   #cancelQuery() {
     this.#errorContainer.replaceChildren();
