@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,11 @@ final class TargetOptions {
                     .version(HttpClient.Version.HTTP_1_1)
                     .executor(Runnable::run)
                     .build();
-            return LtqClient.newBuilder(servers).setHttpClient(httpClient).build();
+            // A retry would hide a refusal from the record.
+            return LtqClient.newBuilder(servers)
+                    .setHttpClient(httpClient)
+                    .setBusyTimeout(Duration.ZERO)
+                    .build();
         }
     }
 

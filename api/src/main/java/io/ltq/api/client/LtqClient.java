@@ -103,16 +103,18 @@ public final class LtqClient {
     }
 
     /** Starts a query and returns once it is accepted. A submission that gets no answer is repeated, and runs once. */
-    public QueryStream submitQuery(QueryRequest request) {
+    public SubmittedQuery submitQuery(QueryRequest request) {
         byte[] key = new byte[KEY_BYTES];
         RANDOM.nextBytes(key);
         return submitQuery(request, HexFormat.of().formatHex(key));
     }
 
     /** Starts a query, or returns from offset 0 the one that this user has submitted with {@code idempotencyKey}. */
-    public QueryStream submitQuery(QueryRequest request, String idempotencyKey) {
+    public SubmittedQuery submitQuery(QueryRequest request, String idempotencyKey) {
         QueryCalls calls = new QueryCalls(request.podCredential());
-        return new ResumingQueryStream(transport, calls.submitQuery(request, idempotencyKey), 0, calls);
+        EventConnection connection = calls.submitQuery(request, idempotencyKey);
+        return new SubmittedQuery(
+                this, request, connection.getAccepted(), new ResumingQueryStream(transport, connection, 0, calls));
     }
 
     /** Returns the stream of query {@code id} from row {@code offset} on. */

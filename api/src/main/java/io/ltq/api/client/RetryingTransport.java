@@ -250,7 +250,7 @@ final class RetryingTransport {
     }
 
     /** Adds up to 50%, so that refused clients do not return together. */
-    private static long addJitter(long delayMillis) {
+    static long addJitter(long delayMillis) {
         return (long) (delayMillis * ThreadLocalRandom.current().nextDouble(1, 1.5));
     }
 }

@@ -8,12 +8,14 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.ltq.api.ErrorCode;
+import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.api.Outcome;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
+import io.ltq.api.RdfTerm;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -349,17 +351,86 @@ class LtqClientTest {
     }
 
     @Test
-    void retriesBusyOnlyWithBusyTimeout() {
+    void retriesBusyUnlessBusyTimeoutIsZero() {
         replies.addAll(List.of(
                 createProblem(ErrorCode.BUSY), createProblem(ErrorCode.BUSY), new Reply(201, ACCEPTED + END, false)));
 
-        assertThatThrownBy(() -> builder.build().submitQuery(QUERY))
+        LtqClient defaultClient = builder.setBusyTimeout(Duration.ofSeconds(10)).build();
+
+        assertThatThrownBy(() -> builder.setBusyTimeout(Duration.ZERO).build().submitQuery(QUERY))
                 .isInstanceOfSatisfying(
                         LtqException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
-        assertThat(describeEvents(
-                        builder.setBusyTimeout(Duration.ofMinutes(1)).build().submitQuery(QUERY)))
-                .containsExactly("Accepted", "End");
+        assertThat(describeEvents(defaultClient.submitQuery(QUERY))).containsExactly("Accepted", "End");
+    }
+
+    @Test
+    void namesThePredecessorOfARefreshAndANextPageAndInheritsNothingThatConcernedOnlyIt() {
+        Stream.of("q1", "q2", "q3").forEach(id -> replies.add(createAnswer(id)));
+        RdfTerm first = RdfTerm.ofIri("urn:first");
+        RdfTerm second = RdfTerm.ofIri("urn:second");
+        List<String> urls = List.of("https://pod.example/");
+        QueryRequest base = QUERY.toBuilder()
+                .setParameters(Map.of("me", first, "until", first))
+                .build();
+
+        builder.build()
+                .submitQuery(base.toBuilder().setPrefetch(urls).build())
+                .collectResult()
+                .refresh(urls, 5)
+                .collectResult()
+                .loadNextPage(Map.of("until", second))
+                .close();
+
+        assertThat(requests.subList(1, 3))
+                .extracting(request -> Json.MAPPER.readValue(request.body(), QueryRequest.class))
+                .containsExactly(
+                        base.toBuilder()
+                                .setRetainDocuments(true)
+                                .setPrevious("q1")
+                                .setReuseSeconds(5)
+                                .setChanged(urls)
+                                .build(),
+                        base.toBuilder()
+                                .setRetainDocuments(true)
+                                .setPrevious("q2")
+                                .setReuseSeconds(60)
+                                .setParameters(Map.of("me", first, "until", second))
+                                .build());
+    }
+
+    @Test
+    void watchesThroughAnUnchangedAnswerAndABusyClusterUntilClosed() {
+        Reply manifest = new Reply(200, "{\"documents\":[]}", false);
+        Reply oneRow = new Reply(201, ACCEPTED + formatRow(0) + "{\"type\":\"end\",\"rowCount\":1}\n", false);
+        replies.addAll(List.of(
+                createAnswer("q8"), manifest, createAnswer("q9"), createProblem(ErrorCode.BUSY), oneRow, manifest));
+        replies.add(createProblem(ErrorCode.INVALID_REQUEST));
+        LtqClient client = builder.setBusyTimeout(Duration.ZERO).build();
+        QueryWatch watch = client.submitQuery(QUERY).collectResult().watch(Duration.ofMillis(1));
+
+        WatchUpdate update = watch.readUpdate();
+
+        assertThat(update.result().id()).isEqualTo("q1");
+        assertThat(update.addedRows()).containsExactly(Map.of());
+        assertThat(requests.get(4).body()).contains("\"previous\":\"q9\"");
+        assertThatThrownBy(watch::readUpdate).hasMessage("cause");
+        watch.close();
+        assertThat(watch.readUpdate()).isNull();
+    }
+
+    @Test
+    void collectsNoResultFromAFailedOrPartlyReadStream() {
+        replies.add(
+                new Reply(201, ACCEPTED + "{\"type\":\"error\",\"code\":\"cancelled\",\"detail\":\"cause\"}\n", false));
+        replies.add(new Reply(201, ACCEPTED + formatRow(0) + formatRow(1) + END, false));
+        LtqClient client = builder.build();
+
+        assertThatThrownBy(client.submitQuery(QUERY)::collectResult).hasMessage("cause");
+        SubmittedQuery query = client.submitQuery(QUERY);
+        query.readEvent();
+        query.readEvent();
+        assertThatThrownBy(query::collectResult).hasMessageContaining("1 rows were read before");
     }
 
     @Test
@@ -441,6 +512,10 @@ class LtqClientTest {
 
     private static Reply createProblem(ErrorCode code) {
         return new Reply(code.getHttpStatus(), "{\"code\":\"" + code.getWireName() + "\",\"detail\":\"cause\"}", false);
+    }
+
+    private static Reply createAnswer(String id) {
+        return new Reply(201, ACCEPTED.replace("q1", id) + END, false);
     }
 
     private static String formatRow(int offset) {

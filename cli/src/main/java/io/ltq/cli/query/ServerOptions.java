@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class ServerOptions {
         SignIn signIn = signsIn ? createDpopSignIn(credentialOption) : SignIn.ofBearer(this::readToken);
         return LtqClient.newBuilder(servers)
                 .setSignIn(signIn)
+                .setBusyTimeout(Duration.ZERO)
                 .build()
                 .withPodCredential(readExplicitCredential(credentialOption));
     }
