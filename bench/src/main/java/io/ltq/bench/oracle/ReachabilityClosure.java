@@ -19,6 +19,7 @@ import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.path.PathParser;
+import org.apache.jena.vocabulary.RDF;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the URLs that a reachability rule reaches from the seeds through a fixed set of documents. */
@@ -215,7 +216,7 @@ public final class ReachabilityClosure {
     }
 
     static @Nullable String getDocumentUrl(Node term) {
-        if (!term.isURI()) {
+        if (!term.isURI() || term.equals(RDF.Nodes.nil)) {
             return null;
         }
         Matcher matcher = DOCUMENT_URL.matcher(term.getURI());

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
+import org.apache.jena.vocabulary.RDF;
 
 /** Applies the defaults of docs/apps/reachability.md to a request. */
 public final class RequestDefaults {
@@ -24,7 +25,9 @@ public final class RequestDefaults {
 
     public Set<String> resolveSeeds() {
         if (request.seeds() != null) {
-            return Set.copyOf(request.seeds());
+            return request.seeds().stream()
+                    .filter(seed -> !seed.equals(RDF.Nodes.nil.getURI()))
+                    .collect(Collectors.toSet());
         }
         return Stream.concat(streamSeedCandidates(), query.getResultURIs().stream())
                 .filter(term -> ReachabilityClosure.getDocumentUrl(term) != null)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.rdf.ByteSearch;
 import io.ltq.engine.spi.UrlPaths;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -20,6 +21,8 @@ public final class DocumentScope {
     private static final long HTTPS_CASE_BITS = 0x2020202020L;
     private static final int HTTP_LENGTH = "http://".length();
 
+    private static final byte[] NIL = Vocabulary.NIL.getBytes(UTF_8);
+
     private static final Pattern URL_PARTS = Pattern.compile(
             "(?<scheme>https?://)(?:[^/?]*@)?(?<authority>[^/?]*)(?<path>/[^?]*)?(?<query>.*)",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
@@ -35,16 +38,17 @@ public final class DocumentScope {
                 .toList();
     }
 
-    /** Returns {@code iri} without its fragment, or null if it is not an http(s) IRI. */
+    /** Returns {@code iri} without its fragment, or null if it is {@code rdf:nil} or not an http(s) IRI. */
     public static @Nullable String findDocumentUrl(String iri) {
         byte[] bytes = iri.getBytes(UTF_8);
         int urlLength = findUrlLength(bytes, 0, bytes.length);
         return urlLength == 0 ? null : new String(bytes, 0, urlLength, UTF_8);
     }
 
-    /** Returns the length of an encoded term without its fragment, or 0 if it is not an http(s) IRI. */
+    /** Returns the length of an encoded term without its fragment, or 0 if it is {@code rdf:nil} or not an http(s) IRI. */
     public static int findUrlLength(byte[] bytes, int offset, int length) {
-        if (!hasHttpScheme(bytes, offset, length)) {
+        if (!hasHttpScheme(bytes, offset, length)
+                || (length == NIL.length && Arrays.equals(bytes, offset, offset + length, NIL, 0, length))) {
             return 0;
         }
         return ByteSearch.findEither(bytes, offset + HTTP_LENGTH, offset + length, '#', '#') - offset;

@@ -81,7 +81,11 @@ public final class RuleCompiler {
     }
 
     private static List<String> selectSeeds(@Nullable List<String> requested, Query query, QueryPatterns patterns) {
-        List<String> seeds = requested == null ? listDefaultSeeds(query, patterns) : requested;
+        List<String> seeds = requested == null
+                ? listDefaultSeeds(query, patterns)
+                : requested.stream()
+                        .filter(seed -> !Vocabulary.NIL.equals(seed))
+                        .toList();
         if (seeds.isEmpty()) {
             throw new LtqException(
                     ErrorCode.INVALID_QUERY,

@@ -6,10 +6,13 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.vocabulary.RDF;
 
-/** The predicates to which a rule gives a meaning of its own. */
+/** The terms to which a rule gives a meaning of its own. */
 public final class Vocabulary {
     private static final String SOLID = "http://www.w3.org/ns/solid/terms#";
     private static final String PIM = "http://www.w3.org/ns/pim/space#";
+
+    /** It ends every collection, so it is neither a link nor a seed. */
+    static final String NIL = "http://www.w3.org/1999/02/22-rdf-syntax-ns#nil";
 
     static final Node STORAGE = NodeFactory.createURI(PIM + "storage");
     public static final Node PREFERENCES_FILE = NodeFactory.createURI(PIM + "preferencesFile");

@@ -41,6 +41,30 @@ class GuardScopeTest {
         assertReadsBeyondPosts("SELECT * { " + POSTS + "?post :like ?like . ?like :by ?fan }", 2, "like1", "like2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {":follows", ":follows?", ":follows+", ":follows*", ":follows/:follows?", ":group/:member"})
+    void fetchesNoTermThatOnlyANegationSupplies(String path) {
+        SimulatedWeb web = fixture.getWeb();
+        web.putTurtle("user", "<user> :follows <friend> ; :group <group> ; :blockList <list> .");
+        web.putTurtle("group", "<group> :member <friend> .");
+        web.putTurtle("list", "<list> :blocks <stranger> .");
+        web.putTurtle("friend", "<friend> :post <graz> .");
+        web.putTurtle("stranger", "<stranger> :post <linz> .");
+
+        for (String exclusion : List.of("FILTER NOT EXISTS { %s }", "MINUS { %s }", "FILTER (!EXISTS { %s })")) {
+            QueryHandle query = fixture.runQuery(
+                    "SELECT * { <user> " + path + " ?author . "
+                            + exclusion.formatted("<user> :blockList ?list . ?list :blocks ?author")
+                            + " ?author :post ?post . ?post :score ?score }",
+                    1);
+
+            assertThat(DemandFixture.listPaths(query))
+                    .as(exclusion)
+                    .contains("list")
+                    .doesNotContain("stranger", "linz");
+        }
+    }
+
     /** The author has no name, so only the guard of the chain from the city can demand a post. */
     @Test
     void backwardGuardDemandsLinkThatOnlyAnotherDocumentDescribes() {

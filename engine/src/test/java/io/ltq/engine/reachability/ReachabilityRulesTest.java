@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReachabilityRulesTest {
@@ -24,10 +25,27 @@ class ReachabilityRulesTest {
             PREFIX solid: <http://www.w3.org/ns/solid/terms#>
             PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
             PREFIX foaf: <http://xmlns.com/foaf/0.1/>
+            PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#>
             """;
 
     private final Simulation simulation = new Simulation();
     private final SimulatedWeb web = simulation.getWeb();
+
+    @ParameterizedTest
+    @EnumSource(names = {"QUERY", "DEMAND", "MATCH", "SOLID"})
+    void treatsNilAsNeitherLinkNorSeed(Reachability.Rule rule) {
+        web.putTurtle("a", "<a> :items (1 2) .");
+
+        for (String patterns : List.of(
+                "<a> :items/rdf:rest*/rdf:first ?item",
+                "<a> :items/rdf:rest* ?node . ?node rdf:first ?item OPTIONAL { ?node rdf:rest rdf:nil }")) {
+            QueryHandle query = simulation.runQuery(Simulation.createRequest(PREFIXES + "SELECT * { " + patterns + " }")
+                    .setReachability(Reachability.ofRule(rule)));
+
+            assertThat(query.getRowCount()).isEqualTo(2);
+            assertThat(Simulation.summarizeManifest(query)).containsOnlyKeys("a");
+        }
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """

@@ -93,6 +93,9 @@ final class GuardBuilder {
     /** Adds a guard for every link that {@code chain} needs to match its last pattern within {@code conjunction}. */
     private void addGuards(List<Step> chain, Conjunction conjunction) {
         UnguardableException.requireAtMost(derivedGuardCount += chain.size(), MAX_DERIVED_GUARDS, "steps of analysis");
+        if (leavesNegation(chain, conjunction)) {
+            return;
+        }
         Conjunction usable = selectUsableConditions(chain, conjunction);
         for (int index = 0; index < chain.size(); index++) {
             Step step = chain.get(index);
@@ -106,6 +109,12 @@ final class GuardBuilder {
                 addGuard(createGuard(chain.subList(0, index + 1), usable));
             }
         }
+    }
+
+    /** What only a negated pattern supplies is what the query excludes, such as a blocked user, whose pod must get no request. */
+    private boolean leavesNegation(List<Step> chain, Conjunction conjunction) {
+        BitSet conditions = conjunction.collectConditions();
+        return chain.stream().anyMatch(step -> analysis.isNegated(step.pattern()) && !conditions.get(step.pattern()));
     }
 
     /** The {@code query} rule joins patterns by variable name alone, so a chain may lead in from another scope. */

@@ -27,6 +27,7 @@ import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpJoin;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
+import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpModifier;
 import org.apache.jena.sparql.algebra.op.OpOrder;
 import org.apache.jena.sparql.algebra.op.OpPath;
@@ -39,6 +40,8 @@ import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.core.VarExprList;
 import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.expr.E_LogicalNot;
+import org.apache.jena.sparql.expr.E_NotExists;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprFunction;
@@ -54,11 +57,15 @@ import org.jspecify.annotations.Nullable;
  * some conjunction of that pattern. A condition that cannot be proven necessary is left out.
  */
 final class ScopeAnalysis {
-    /** Where an operator stands: the names of its variables, and the active graph or null. */
+    /** Where an operator stands: the names of its variables, the active graph or null, and whether a negation encloses it. */
     private record Environment(
-            VariableScope scope, @Nullable Node graph) {
+            VariableScope scope, @Nullable Node graph, boolean isNegated) {
         Environment withSharedVariables(Collection<Var> variables) {
-            return new Environment(scope.createChild(variables), graph);
+            return new Environment(scope.createChild(variables), graph, isNegated);
+        }
+
+        Environment negateIf(boolean condition) {
+            return new Environment(scope, graph, isNegated || condition);
         }
     }
 
@@ -66,6 +73,7 @@ final class ScopeAnalysis {
     private final VariableScope rootScope = new VariableScope();
     private final Map<Integer, Set<Conjunction>> conjunctionsByPattern = new TreeMap<>();
     private final Set<Var> seedVariables = new LinkedHashSet<>();
+    private final BitSet positivePatterns = new BitSet();
     private final Set<Node> seeds;
     private boolean isDeterministic = true;
 
@@ -84,7 +92,7 @@ final class ScopeAnalysis {
                 break;
             }
         }
-        Operand root = translateOperator(op, new Environment(rootScope, null));
+        Operand root = translateOperator(op, new Environment(rootScope, null, false));
         if (sortKey != null && isDeterministic && root.boundVariables().contains(rootScope.renameVariable(sortKey))) {
             root = root.joinWith(createFilter(new Condition.Threshold(rootScope.renameVariable(sortKey))));
         }
@@ -100,6 +108,11 @@ final class ScopeAnalysis {
         return conjunctionsByPattern;
     }
 
+    /** Returns whether the pattern with {@code id} occurs only under NOT EXISTS or on the right of MINUS. */
+    boolean isNegated(int id) {
+        return !positivePatterns.get(id);
+    }
+
     /** Returns the variables that VALUES binds to a seed. */
     Set<Var> getSeedVariables() {
         return seedVariables;
@@ -113,12 +126,12 @@ final class ScopeAnalysis {
         if (op instanceof OpBGP patterns) {
             List<Condition> conditions = new ArrayList<>();
             patterns.getPattern().forEach(triple -> addPattern(new TriplePath(triple), environment, conditions));
-            return createPatterns(conditions);
+            return createPatterns(conditions, environment);
         }
         if (op instanceof OpPath path) {
             List<Condition> conditions = new ArrayList<>();
             addPattern(path.getTriplePath(), environment, conditions);
-            return createPatterns(conditions);
+            return createPatterns(conditions, environment);
         }
         if (op instanceof OpSequence sequence) {
             return sequence.getElements().stream()
@@ -136,7 +149,7 @@ final class ScopeAnalysis {
 
     private Operand translateBinary(Op2 op, Environment environment) {
         Operand left = translateOperator(op.getLeft(), environment);
-        Operand right = translateOperator(op.getRight(), environment);
+        Operand right = translateOperator(op.getRight(), environment.negateIf(op instanceof OpMinus));
         if (op instanceof OpJoin) {
             return left.joinWith(right);
         }
@@ -182,12 +195,13 @@ final class ScopeAnalysis {
 
     private Operand translateGraph(OpGraph op, Environment environment) {
         Node name = environment.scope().renameNode(op.getNode());
-        Operand input = translateOperator(op.getSubOp(), new Environment(environment.scope(), name));
+        Operand input =
+                translateOperator(op.getSubOp(), new Environment(environment.scope(), name, environment.isNegated()));
         IntPredicate needsTriple =
                 id -> table.getCondition(id) instanceof Condition.Pattern pattern && name.equals(pattern.graph());
         boolean matchesEmptyGraph =
                 input.alternatives().stream().anyMatch(ids -> ids.stream().noneMatch(needsTriple));
-        return input.joinWith(createPatterns(List.of(new Condition.GraphName(name, matchesEmptyGraph))));
+        return input.joinWith(createPatterns(List.of(new Condition.GraphName(name, matchesEmptyGraph)), environment));
     }
 
     /** Only the grouping keys are visible outside, and a condition on those keeps or drops whole groups. */
@@ -245,9 +259,12 @@ final class ScopeAnalysis {
         for (Expr expression : expressions) {
             isDeterministic &= !(expression instanceof Unstable);
             if (expression instanceof ExprFunctionOp exists) {
-                result = result.withNested(translateExists(exists, input.boundVariables(), environment), table);
+                result = result.withNested(
+                        translateExists(
+                                exists, input.boundVariables(), environment.negateIf(exists instanceof E_NotExists)),
+                        table);
             } else if (expression instanceof ExprFunction call) {
-                result = addExpressions(result, call.getArgs(), environment);
+                result = addExpressions(result, call.getArgs(), environment.negateIf(call instanceof E_LogicalNot));
             }
         }
         return result;
@@ -273,9 +290,12 @@ final class ScopeAnalysis {
     }
 
     /** Returns the operand of conditions to which chains continue. */
-    private Operand createPatterns(List<Condition> conditions) {
+    private Operand createPatterns(List<Condition> conditions, Environment environment) {
         BitSet ids = new BitSet();
         conditions.forEach(condition -> ids.set(table.internCondition(condition)));
+        if (!environment.isNegated()) {
+            positivePatterns.or(ids);
+        }
         Set<Var> variables = table.collectVariables(ids);
         return new Operand(
                 List.of(ids),
