@@ -68,9 +68,12 @@ offer_load() {
   local rate warmup duration options
   IFS=: read -r rate warmup duration <<<"$2"
   read -r -a options <<<"$BENCH_OPTIONS"
+  LTQ_JAVA_OPTS='-Xmx64m -XX:TieredStopAtLevel=1' taskset -c "$core_list" "$LTQ" bench sample --pid-dir "$output_directory" \
+    --duration $((warmup + duration + 10)) --output-dir "$output_directory/$1" &
   start_process "$1" "$(format_heap_options 4g) -XX:-UseG1GC -XX:+UseZGC" bench --world "$world_url" \
     --server "$(join_with_commas "${node_urls[@]}")" --coordinator-metrics "http://127.0.0.1:$coordinator_metrics_port" \
     --rate "$rate" --warmup "$warmup" --duration "$duration" --output-dir "$output_directory/$1" "${options[@]}" "${@:3}"
+  mv "$output_directory/$1.pid" "$output_directory/generator.pid"
   # Exit code 3 reports a missed bound, such as the share of busy replies under overload.
   wait $! || [[ $? -eq 3 ]]
   unset 'process_ids[-1]'

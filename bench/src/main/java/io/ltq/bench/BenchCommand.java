@@ -5,6 +5,7 @@ import io.ltq.api.client.LtqClient;
 import io.ltq.bench.load.GeneratorAssignment;
 import io.ltq.bench.load.LoadGenerator;
 import io.ltq.bench.load.LoadPlan;
+import io.ltq.bench.machine.SampleCommand;
 import io.ltq.bench.solidbench.SolidBenchCommand;
 import io.ltq.simulator.WorldOptions;
 import io.ltq.simulator.world.QueryShape;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         mixinStandardHelpOptions = true,
         sortOptions = false,
-        subcommands = {ScoreCommand.class, SolidBenchCommand.class},
+        subcommands = {ScoreCommand.class, SampleCommand.class, SolidBenchCommand.class},
         description = "Offers open-loop homepage load to a cluster, records it and scores it.",
         footer = {
             "%nExample:",

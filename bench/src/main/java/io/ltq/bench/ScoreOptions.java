@@ -1,6 +1,8 @@
 package io.ltq.bench;
 
 import io.ltq.api.Json;
+import io.ltq.bench.machine.ProcessSample;
+import io.ltq.bench.machine.TimeReport;
 import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.score.QueryTable;
 import io.ltq.bench.score.RunScore;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -47,7 +50,12 @@ final class ScoreOptions {
         RunRecord run = RunRecord.openDirectory(directory);
         RunScorer scorer = RunScorer.readRun(run, floorSampleSize);
         RunScore score = scorer.computeScore(faultEpochMillis);
-        String report = TailReport.formatReport(
+        List<ProcessSample> samples = ProcessSample.readFiles(directory);
+        String timeReport = samples.isEmpty()
+                ? ""
+                : TimeReport.formatReport(score, scorer.getMeasuredQueries(), samples, run.getMeasuredRange());
+        String report = timeReport
+                + TailReport.formatReport(
                         scorer.getMeasuredQueries(), LateQuery.readFiles(directory), run.getMeasuredRange())
                 + ScoreReport.formatReport(score);
         Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());

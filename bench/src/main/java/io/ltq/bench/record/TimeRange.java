@@ -13,6 +13,12 @@ public record TimeRange(long startEpochMillis, long endEpochMillis) {
         return endEpochMillis - startEpochMillis;
     }
 
+    /** Returns 0 for disjoint ranges. */
+    public long computeOverlapMillis(TimeRange other) {
+        return Math.max(
+                0, Math.min(endEpochMillis, other.endEpochMillis) - Math.max(startEpochMillis, other.startEpochMillis));
+    }
+
     public TimeRange extendBy(long beforeMillis, long afterMillis) {
         return new TimeRange(startEpochMillis - beforeMillis, endEpochMillis + afterMillis);
     }
