@@ -51,7 +51,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.curator.framework.CuratorFramework;
@@ -97,7 +96,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         catalog = new LedgerCatalog(store);
         claims = new ClaimStore(store, catalog);
         clusterClock = new ClusterClock(store, tuning.clock()::getNanos, tuning.maxClockStep());
-        LedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
+        CatalogLedgerManager ledgerManager = new CatalogLedgerManager(catalog, executors.createPool("metadata"));
         BookieSecurity security = BookieSecurity.of(config.host(), config.certificates());
 
         BookieConfig bookieConfig = new BookieConfig(
@@ -127,7 +126,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         rotation = resources.register(new LedgerRotation(
                 client, catalog, context, () -> LedgerOwner.generateOwner(config.nodeId(), config.incarnation())));
         mover = new LogMover(new LogMover.Services(client, rotation, reader, registry, claims), tuning);
-        AssignedLedgers assigned = new AssignedLedgers(config.nodeId(), registry, catalog);
+        AssignedLedgers assigned = new AssignedLedgers(config.nodeId(), registry::listMembers, catalog);
         MaintenanceConfig maintenance =
                 new MaintenanceConfig(config.copyCount(), config.retention(), tuning.absenceTimeout(), tuning.clock());
         retention = new LedgerRetention(client, catalog, registry, clusterClock, bookie::listCurrentDisks, maintenance);
@@ -148,7 +147,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         repeatAsMember("move", mover::moveLogs);
         repeatAsMember("repair", () -> repair.repairLedgers(assigned.getLedgers()));
         repeatAsMember("retention", () -> {
-            assigned.refreshLedgers();
+            boolean hasListedLedgers = assigned.refreshLedgers();
             // After the refresh, so that a suspension of this machine cannot date a ledger before its state was read.
             if (isStarting.getAsBoolean()) {
                 clusterClock.observeClock();
@@ -156,7 +155,9 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                 clusterClock.synchronizeClock();
             }
             retention.expireLedgers(assigned.getLedgers());
-            claims.deleteExpiredClaims(assigned::isAssigned);
+            if (hasListedLedgers) {
+                claims.deleteExpiredClaims(assigned.createFilter());
+            }
         });
     }
 
@@ -349,13 +350,12 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
     public CompletableFuture<ReplicationReport> reportReplication(Predicate<Registration> isLive) {
         return executors.submitRead(() -> {
             Set<BookieId> liveBookies = registry.selectBookies(isLive.and(Registration::isHealthy));
-            List<CompletableFuture<List<CopyInspector.Fragment>>> inspections =
-                    catalog.readLedgers(ledgerId -> true).stream()
-                            .map(Versioned::getValue)
-                            .map(ledger -> ledger.isClosed() && ledger.getLastEntryId() < 0
-                                    ? CompletableFuture.completedFuture(List.<CopyInspector.Fragment>of())
-                                    : inspector.inspectLedger(ledger, liveBookies))
-                            .toList();
+            List<CompletableFuture<List<CopyInspector.Fragment>>> inspections = catalog.readAllLedgers().stream()
+                    .map(Versioned::getValue)
+                    .map(ledger -> ledger.isClosed() && ledger.getLastEntryId() < 0
+                            ? CompletableFuture.completedFuture(List.<CopyInspector.Fragment>of())
+                            : inspector.inspectLedger(ledger, liveBookies))
+                    .toList();
             return ReplicationReport.of(
                     LogFailures.awaitResults("inspect the copies", inspections),
                     registry.listMembers(),

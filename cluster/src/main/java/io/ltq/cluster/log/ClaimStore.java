@@ -1,6 +1,7 @@
 package io.ltq.cluster.log;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import io.ltq.api.Json;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.cluster.log.ledger.LogLocation;
@@ -53,10 +54,15 @@ final class ClaimStore {
         return stored.orElseGet(() -> new Claim(location, new LogWriter(owner.nodeId(), owner.incarnation(), 0)));
     }
 
-    /** Returns those of {@code queryIds} whose first ledger exists or has claims. Ledgers are listed first, as claims outlast them. */
+    /** Returns those of {@code queryIds} whose first ledger exists or has claims. Ledgers are read first, as claims outlast them. */
     Set<String> selectStoredIds(Set<String> queryIds) {
-        Set<Long> ledgerIds = new HashSet<>(catalog.listLedgerIds());
-        store.listChildren(INDEX_ROOT).forEach(name -> ledgerIds.add(Long.valueOf(name)));
+        Set<Long> firstLedgerIds = queryIds.stream()
+                .filter(QueryId::isWellFormed)
+                .map(id -> QueryId.parseId(id).location().ledgerId())
+                .collect(Collectors.toSet());
+        Set<Long> ledgerIds = new HashSet<>(catalog.selectExistingIds(firstLedgerIds));
+        ledgerIds.addAll(store.readNodes(Sets.difference(firstLedgerIds, ledgerIds), ClaimStore::getIndexPath)
+                .keySet());
         return queryIds.stream()
                 .filter(id -> QueryId.isWellFormed(id)
                         && ledgerIds.contains(QueryId.parseId(id).location().ledgerId()))

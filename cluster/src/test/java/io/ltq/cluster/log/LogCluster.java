@@ -64,9 +64,7 @@ final class LogCluster implements AutoCloseable {
     private final AtomicLong clockOffsetNanos = new AtomicLong();
     private final TestMembers members = new TestMembers();
     private Duration retention = RETENTION;
-    /** A log stays in its ledger however far the clock is advanced, unless a test enables moves. */
-    private Duration moveDelay = UNREACHED_DURATION;
-
+    private Duration moveDelay = LogTuning.DEFAULT.moveDelay();
     private Coordinator coordinator;
     private int copyCount = LogStoreConfig.DEFAULT_COPY_COUNT;
     private ClusterCertificates certificates;
@@ -116,9 +114,9 @@ final class LogCluster implements AutoCloseable {
         this.retention = retention;
     }
 
-    /** Applies to the nodes started from now on. */
-    void enableMoves() {
-        moveDelay = LogTuning.DEFAULT.moveDelay();
+    /** Keeps a log in its ledger however far the clock is advanced. Applies to the nodes started from now on. */
+    void disableMoves() {
+        moveDelay = UNREACHED_DURATION;
     }
 
     /** Applies to the nodes started from now on. */

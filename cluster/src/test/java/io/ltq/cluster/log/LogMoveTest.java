@@ -30,7 +30,6 @@ class LogMoveTest extends LogClusterTestBase {
 
     @Test
     void keepsLedgerIfANewOneWouldHaveNoMoreCopies() throws IOException {
-        cluster.enableMoves();
         cluster.startNodes("a", "b", "c");
         String queryId = cluster.writeLog("a", RECORDS).queryId();
         cluster.stopNodes("b");
@@ -44,7 +43,6 @@ class LogMoveTest extends LogClusterTestBase {
 
     @Test
     void keepsLedgerIfANodeIsRemovedDuringTheInspection() throws Exception {
-        cluster.enableMoves();
         cluster.startNodes("a", "c");
         try (ServerSocket hungBookie = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 BookieRegistry registry = new BookieRegistry(cluster.getMetadata(), cluster.getMembers())) {
@@ -80,7 +78,6 @@ class LogMoveTest extends LogClusterTestBase {
     @Test
     void releasesSharedLedgerWhileQueryKeepsAppending() throws IOException {
         cluster.setCopyCount(1);
-        cluster.enableMoves();
         cluster.startNodes("a");
         // More entries than two chunks have pointers.
         List<byte[]> records =
@@ -106,7 +103,6 @@ class LogMoveTest extends LogClusterTestBase {
 
     @Test
     void replacesLostCopyOfIdleLog() throws IOException {
-        cluster.enableMoves();
         cluster.startNodes("a", "b", "c");
         String queryId = cluster.writeLog("a", RECORDS).queryId();
         cluster.startNodes("d");
@@ -132,7 +128,6 @@ class LogMoveTest extends LogClusterTestBase {
 
     @Test
     void replacesCopyWithGap() throws IOException {
-        cluster.enableMoves();
         String queryId = writeLogWithGapOnB();
 
         cluster.advanceClockUntil(
@@ -159,7 +154,6 @@ class LogMoveTest extends LogClusterTestBase {
     @Test
     void failsLogWhoseClaimAnotherNodeHasTaken() throws IOException {
         cluster.setCopyCount(1);
-        cluster.enableMoves();
         cluster.startNodes("a");
         WritableLog log = cluster.writeLog("a", RECORDS);
         CompletableFuture<Void> failure = new CompletableFuture<>();

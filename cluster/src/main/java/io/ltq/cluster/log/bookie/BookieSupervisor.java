@@ -3,6 +3,7 @@ package io.ltq.cluster.log.bookie;
 import com.google.common.util.concurrent.RateLimiter;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import io.ltq.cluster.log.metadata.MetadataStore;
 import io.ltq.cluster.log.metadata.Registration;
@@ -16,7 +17,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +38,7 @@ public final class BookieSupervisor implements Closeable {
     private final BookieConfig config;
     private final MetadataStore store;
     private final BookieRegistry registry;
-    private final LedgerManager ledgerManager;
+    private final CatalogLedgerManager ledgerManager;
     private final Function<Path, DiskSpace> diskSpaceProbe;
     private final FileChannel lockFile;
     private final RestartGuard restartGuard;
@@ -59,7 +59,7 @@ public final class BookieSupervisor implements Closeable {
             BookieConfig config,
             MetadataStore store,
             BookieRegistry registry,
-            LedgerManager ledgerManager,
+            CatalogLedgerManager ledgerManager,
             Function<Path, DiskSpace> diskSpaceProbe)
             throws IOException {
         this.config = config;

@@ -84,9 +84,9 @@ final class DiskIdentity {
 
     static Map<BookieId, String> listCurrentDisks(MetadataStore store) {
         Map<BookieId, String> nodeIds = new HashMap<>();
-        for (String name : store.listChildren(ROOT)) {
-            nodeIds.put(readDisk(store, ROOT + "/" + name).toBookieId(), URLDecoder.decode(name, UTF_8));
-        }
+        store.readNodes(store.listChildren(ROOT), name -> ROOT + "/" + name)
+                .forEach((name, node) -> nodeIds.put(
+                        Json.decodeValue(node.data(), Disk.class).toBookieId(), URLDecoder.decode(name, UTF_8)));
         return nodeIds;
     }
 

@@ -2,6 +2,7 @@ package io.ltq.cluster.log.bookie;
 
 import com.google.common.annotations.VisibleForTesting;
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.ltq.cluster.log.metadata.ConditionTimer;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import org.apache.bookkeeper.bookie.DefaultEntryLogger;
 import org.apache.bookkeeper.bookie.EntryLogCompaction;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
@@ -62,7 +62,7 @@ final class EmbeddedBookie implements AutoCloseable {
     }
 
     static EmbeddedBookie start(
-            BookieConfig config, DiskIdentity identity, LedgerManager ledgerManager, RestartGuard guard)
+            BookieConfig config, DiskIdentity identity, CatalogLedgerManager ledgerManager, RestartGuard guard)
             throws IOException {
         guard.loadLedgers(BookieId.parse(identity.getDiskId()));
         ServerConfiguration configuration = new ServerConfiguration();
@@ -83,7 +83,8 @@ final class EmbeddedBookie implements AutoCloseable {
     }
 
     private static BookieServer startServer(
-            ServerConfiguration configuration, LedgerManager ledgerManager, RestartGuard guard) throws Exception {
+            ServerConfiguration configuration, CatalogLedgerManager ledgerManager, RestartGuard guard)
+            throws Exception {
         // A BookieServer that cannot bind its port leaves its threads running.
         checkPort(configuration.getAdvertisedAddress(), configuration.getBookiePort());
         FailStopBookie bookie = FailStopBookie.createBookie(configuration, ledgerManager, guard);

@@ -1,17 +1,22 @@
 package io.ltq.cluster.log.bookie;
 
+import com.google.common.collect.ImmutableList;
+import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.CompactableLedgerStorage;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
@@ -49,7 +54,7 @@ final class FailStopBookie extends BookieImpl {
     }
 
     static FailStopBookie createBookie(
-            ServerConfiguration configuration, LedgerManager ledgerManager, RestartGuard guard)
+            ServerConfiguration configuration, CatalogLedgerManager ledgerManager, RestartGuard guard)
             throws IOException, InterruptedException, BookieException {
         configuration.setReadOnlyModeEnabled(false);
         DiskChecker diskChecker =
@@ -62,15 +67,25 @@ final class FailStopBookie extends BookieImpl {
                 };
         LedgerDirsManager directories =
                 BookieResources.createLedgerDirsManager(configuration, diskChecker, NullStatsLogger.INSTANCE);
+        CompletableFuture<CompactableLedgerStorage> createdStorage = new CompletableFuture<>();
         LedgerStorage storage = BookieResources.createLedgerStorage(
                 configuration,
-                ledgerManager,
+                ledgerManager.createCollectorView(() -> listStoredIds(createdStorage.join())),
                 directories,
                 directories,
                 NullStatsLogger.INSTANCE,
                 ByteBufAllocator.DEFAULT);
+        createdStorage.complete((CompactableLedgerStorage) storage);
         storage.registerLedgerDeletionListener(guard::removeDeletedLedger);
         return new FailStopBookie(configuration, storage, diskChecker, directories, guard);
+    }
+
+    private static List<Long> listStoredIds(CompactableLedgerStorage storage) {
+        try {
+            return ImmutableList.copyOf(storage.getActiveLedgersInRange(0, Long.MAX_VALUE));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Marks the bookie as running first, because BookKeeper releases nothing after a failed replay otherwise. */

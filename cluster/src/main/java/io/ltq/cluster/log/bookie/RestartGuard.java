@@ -48,7 +48,7 @@ public final class RestartGuard {
     void loadLedgers(BookieId bookie) {
         Set<Long> fencedIds = new HashSet<>();
         Map<Long, UnclosedLedger> unclosed = new HashMap<>();
-        for (Versioned<LedgerMetadata> versioned : catalog.readLedgers(ledgerId -> true)) {
+        for (Versioned<LedgerMetadata> versioned : catalog.readAllLedgers()) {
             boolean isHolder =
                     LedgerAttributes.listBookies(versioned.getValue()).contains(bookie);
             LedgerMetadata ledger = isHolder ? recordRestart(versioned, bookie) : versioned.getValue();
@@ -83,7 +83,7 @@ public final class RestartGuard {
      * waits for a node that was removed. Blocks.
      */
     void recordStop(BookieId bookie) {
-        for (Versioned<LedgerMetadata> versioned : catalog.readLedgers(ledgerId -> true)) {
+        for (Versioned<LedgerMetadata> versioned : catalog.readAllLedgers()) {
             LedgerMetadata ledger = versioned.getValue();
             long ledgerId = ledger.getLedgerId();
             boolean isKnown = lastEntryIds.containsKey(ledgerId) || !unclosedLedgers.containsKey(ledgerId);

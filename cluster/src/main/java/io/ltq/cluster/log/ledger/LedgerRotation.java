@@ -130,7 +130,7 @@ public final class LedgerRotation implements Closeable {
     /** A restarted bookie counts toward a recovery's quorum once it has received an entry; see {@code RestartGuard}. */
     private void notifyRestartedBookies() {
         Set<Registration> registrations = client.getRegistrations();
-        if (!knownRegistrations.containsAll(registrations)) {
+        if (!knownRegistrations.equals(registrations) && !knownRegistrations.containsAll(registrations)) {
             writers.forEach(LedgerWriter::requestEntry);
         }
         knownRegistrations = registrations;

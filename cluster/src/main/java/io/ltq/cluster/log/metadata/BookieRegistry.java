@@ -2,14 +2,18 @@ package io.ltq.cluster.log.metadata;
 
 import io.ltq.api.Json;
 import java.io.Closeable;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.zookeeper.CreateMode;
 
@@ -22,13 +26,17 @@ public final class BookieRegistry implements Closeable {
     private final CuratorCache cache;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Registration, Long> sessionIds = Map.of();
+    private volatile List<Registration> memberRegistrations = List.of();
+
+    /** The cache replaces the object of a changed node, so the others need not be decoded again. Guarded by this. */
+    private IdentityHashMap<ChildData, Registration> decodedNodes = new IdentityHashMap<>();
 
     public BookieRegistry(MetadataStore store, MemberFilter members) {
         this.store = store;
         this.members = members;
         cache = store.createCache(ROOT);
         cache.listenable().addListener((type, previous, current) -> reloadRegistrations());
-        members.addListener(this::notifyListeners);
+        members.addListener(this::updateMembers);
         cache.start();
     }
 
@@ -37,22 +45,38 @@ public final class BookieRegistry implements Closeable {
      * again without an event, because both have version 0.
      */
     public synchronized void reloadRegistrations() {
-        Map<Registration, Long> previous = sessionIds;
-        sessionIds = cache.stream()
+        List<ChildData> nodes = cache.stream()
                 .filter(node -> node.getStat().getEphemeralOwner() != 0)
+                .toList();
+        if (nodes.size() == decodedNodes.size() && decodedNodes.keySet().containsAll(nodes)) {
+            return;
+        }
+        IdentityHashMap<ChildData, Registration> decoded = new IdentityHashMap<>();
+        for (ChildData node : nodes) {
+            decoded.put(
+                    node,
+                    Objects.requireNonNullElseGet(
+                            decodedNodes.get(node), () -> Json.decodeValue(node.getData(), Registration.class)));
+        }
+        decodedNodes = decoded;
+        sessionIds = nodes.stream()
                 .collect(Collectors.toUnmodifiableMap(
-                        node -> Json.decodeValue(node.getData(), Registration.class),
-                        node -> node.getStat().getEphemeralOwner()));
-        if (!sessionIds.equals(previous)) {
-            notifyListeners();
+                        decoded::get, node -> node.getStat().getEphemeralOwner()));
+        updateMembers();
+    }
+
+    private synchronized void updateMembers() {
+        List<Registration> current = getRegistrations().stream()
+                .filter(node -> isMember(node.nodeId(), node.incarnation()))
+                .sorted(Comparator.comparing(Registration::nodeId))
+                .toList();
+        if (!current.equals(memberRegistrations)) {
+            memberRegistrations = current;
+            listeners.forEach(Runnable::run);
         }
     }
 
-    private synchronized void notifyListeners() {
-        listeners.forEach(Runnable::run);
-    }
-
-    /** Runs {@code listener} now and after every change. */
+    /** Runs {@code listener} now and after every change of {@link #listMembers}. */
     synchronized void addListener(Runnable listener) {
         listeners.add(listener);
         listener.run();
@@ -67,10 +91,9 @@ public final class BookieRegistry implements Closeable {
         return members.isMember(nodeId, incarnation);
     }
 
+    /** Returns the same object until the members or their registrations change. */
     public List<Registration> listMembers() {
-        return getRegistrations().stream()
-                .filter(node -> isMember(node.nodeId(), node.incarnation()))
-                .toList();
+        return memberRegistrations;
     }
 
     /** Returns the bookies of the members that match {@code filter}. */

@@ -1,7 +1,9 @@
 package io.ltq.cluster.log.metadata;
 
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -19,10 +21,24 @@ import org.apache.zookeeper.AsyncCallback;
 public final class CatalogLedgerManager implements LedgerManager {
     private final LedgerCatalog catalog;
     private final Executor executor;
+    private final Supplier<Set<Long>> listedLedgerIds;
 
     public CatalogLedgerManager(LedgerCatalog catalog, Executor executor) {
+        this(catalog, executor, () -> catalog.listLedgerIds());
+    }
+
+    private CatalogLedgerManager(LedgerCatalog catalog, Executor executor, Supplier<Set<Long>> listedLedgerIds) {
         this.catalog = catalog;
         this.executor = executor;
+        this.listedLedgerIds = listedLedgerIds;
+    }
+
+    /**
+     * Returns a manager for the garbage collector of a bookie. It lists only the existing ledgers among {@code storedIds},
+     * which the collector has read just before, so a collection costs the same in a cluster of any size.
+     */
+    public LedgerManager createCollectorView(Supplier<Collection<Long>> storedIds) {
+        return new CatalogLedgerManager(catalog, executor, () -> catalog.selectExistingIds(storedIds.get()));
     }
 
     @Override
@@ -60,10 +76,10 @@ public final class CatalogLedgerManager implements LedgerManager {
         return result;
     }
 
-    /** Returns all ledgers as one range. */
+    /** Returns the ledgers as one range. */
     @Override
     public LedgerRangeIterator getLedgerRanges(long timeoutMillis) {
-        Iterator<LedgerRange> ranges = Stream.of(catalog.listLedgerIds())
+        Iterator<LedgerRange> ranges = Stream.of(listedLedgerIds.get())
                 .filter(ids -> !ids.isEmpty())
                 .map(LedgerRange::new)
                 .iterator();

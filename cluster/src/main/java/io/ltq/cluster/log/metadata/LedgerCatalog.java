@@ -3,10 +3,10 @@ package io.ltq.cluster.log.metadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -44,16 +44,25 @@ public final class LedgerCatalog {
         return store.readLocalNode(getPath(ledgerId)).map(node -> decodeLedger(ledgerId, node));
     }
 
-    public List<Versioned<LedgerMetadata>> readLedgers(LongPredicate idFilter) {
-        return listLedgerIds().stream()
-                .filter(idFilter::test)
-                .flatMap(id -> findLedgerAfterSync(id).stream())
+    /** Its cost grows with the cluster, as that of {@link #listLedgerIds()} does. */
+    public List<Versioned<LedgerMetadata>> readAllLedgers() {
+        return readLedgers(listLedgerIds());
+    }
+
+    /** Omits the ledgers that do not exist. */
+    public List<Versioned<LedgerMetadata>> readLedgers(Collection<Long> ledgerIds) {
+        return store.readNodes(ledgerIds, LedgerCatalog::getPath).entrySet().stream()
+                .map(node -> decodeLedger(node.getKey(), node.getValue()))
                 .toList();
+    }
+
+    public Set<Long> selectExistingIds(Collection<Long> ledgerIds) {
+        return store.readNodes(ledgerIds, LedgerCatalog::getPath).keySet();
     }
 
     /** Returns the ids of the ledgers that have had {@code bookie} in an ensemble. */
     public List<Long> listLedgerIds(BookieId bookie) {
-        return readLedgers(ledgerId -> true).stream()
+        return readAllLedgers().stream()
                 .map(Versioned::getValue)
                 .filter(ledger -> LedgerAttributes.listBookies(ledger).contains(bookie))
                 .map(LedgerMetadata::getLedgerId)

@@ -1,16 +1,31 @@
 package io.ltq.cluster.log.metadata;
 
+import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Which processes are members of the cluster. Only a member receives copies of logs and maintains them. Thread-safe. */
 public interface MemberFilter {
     static MemberFilter of(Membership membership) {
         return new MemberFilter() {
+            /** Replaced as a whole when the membership returns another list. */
+            private volatile Map.Entry<List<Member>, Map<String, Long>> incarnationsByList =
+                    Map.entry(List.of(), Map.of());
+
             @Override
+            @SuppressWarnings("ReferenceEquality") // A comparison of the elements would take linear time.
             public boolean isMember(String nodeId, long incarnation) {
-                return membership.getMembers().stream()
-                        .anyMatch(member -> member.incarnation() == incarnation
-                                && member.nodeId().equals(nodeId));
+                List<Member> members = membership.getMembers();
+                Map.Entry<List<Member>, Map<String, Long>> current = incarnationsByList;
+                if (current.getKey() != members) {
+                    current = Map.entry(
+                            members, members.stream().collect(Collectors.toMap(Member::nodeId, Member::incarnation)));
+                    incarnationsByList = current;
+                }
+                return Objects.equals(current.getValue().get(nodeId), incarnation);
             }
 
             @Override

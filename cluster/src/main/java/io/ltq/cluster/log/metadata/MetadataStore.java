@@ -2,16 +2,25 @@ package io.ltq.cluster.log.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import java.net.URLEncoder;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.curator.CuratorZookeeperClient;
+import org.apache.curator.RetryLoop;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -24,6 +33,9 @@ import org.apache.zookeeper.data.Stat;
 public final class MetadataStore {
     static final int ANY_VERSION = -1;
     private static final String ROOT = "/log";
+
+    /** Keeps a reply below ZooKeeper's limit of 1 MiB. The metadata of a ledger has about 400 bytes. */
+    private static final int MAX_NODES_PER_READ = 100;
 
     /** The state of a ZooKeeper node; {@code sessionId} is 0 unless it is ephemeral. */
     public record Node(byte[] data, int version, long sessionId) {}
@@ -96,7 +108,43 @@ public final class MetadataStore {
     Optional<Node> readLocalNode(String path) {
         Stat stat = new Stat();
         return callZooKeeper(() -> zooKeeper.getData().storingStatIn(stat).forPath(ROOT + path))
-                .map(data -> new Node(data, stat.getVersion(), stat.getEphemeralOwner()));
+                .map(data -> toNode(data, stat));
+    }
+
+    /** Returns the existing nodes of {@code keys}, in one round trip for every {@link #MAX_NODES_PER_READ} and one more. */
+    public <K> Map<K, Node> readNodes(Collection<K> keys, Function<K, String> getPath) {
+        if (keys.isEmpty()) {
+            return Map.of();
+        }
+        syncWithLeader();
+        Map<K, Node> nodes = new LinkedHashMap<>();
+        for (List<K> batch : Iterables.partition(keys, MAX_NODES_PER_READ)) {
+            List<OpResult> results = executeReads(batch.stream()
+                    .map(key -> Op.getData(ROOT + getPath.apply(key)))
+                    .toList());
+            for (int index = 0; index < batch.size(); index++) {
+                if (results.get(index) instanceof OpResult.GetDataResult result) {
+                    nodes.put(batch.get(index), toNode(result.getData(), result.getStat()));
+                } else if (results.get(index) instanceof OpResult.ErrorResult error
+                        && error.getErr() != KeeperException.Code.NONODE.intValue()) {
+                    throw LogFailures.createUnavailable(
+                            "reach ZooKeeper", KeeperException.create(KeeperException.Code.get(error.getErr())));
+                }
+            }
+        }
+        return nodes;
+    }
+
+    /** Curator's transactions cannot contain reads. */
+    private List<OpResult> executeReads(List<Op> reads) {
+        CuratorZookeeperClient client = zooKeeper.getZookeeperClient();
+        return callZooKeeper(() -> RetryLoop.callWithRetry(
+                        client, () -> client.getZooKeeper().multi(reads)))
+                .orElseThrow();
+    }
+
+    private static Node toNode(byte[] data, Stat stat) {
+        return new Node(data, stat.getVersion(), stat.getEphemeralOwner());
     }
 
     private void syncWithLeader() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ltq.cluster.LoopbackPorts;
+import io.ltq.cluster.log.metadata.CatalogLedgerManager;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +37,8 @@ class EmbeddedBookieTest {
                 new String[] {directory.resolve("ledgers").toString()});
         configuration.setLedgerStorageClass(ReplayCheckingStorage.class.getName());
         configuration.setJournalRemovePagesFromCache(false);
-        FailStopBookie bookie = FailStopBookie.createBookie(configuration, null, new RestartGuard(null));
+        FailStopBookie bookie = FailStopBookie.createBookie(
+                configuration, new CatalogLedgerManager(null, Runnable::run), new RestartGuard(null));
         UncleanShutdownDetectionImpl failingMarker = new UncleanShutdownDetectionImpl(bookie.getLedgerDirsManager()) {
             @Override
             public void registerStartUp() throws IOException {

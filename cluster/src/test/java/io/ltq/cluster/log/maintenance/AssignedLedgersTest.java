@@ -9,8 +9,7 @@ class AssignedLedgersTest {
     @Test
     void nodesWithEqualHashCodesAgreeOnMaintainer() {
         assertThat("Aa").hasSameHashCodeAs("BB");
-        assertThat(AssignedLedgers.chooseMaintainer(1, List.of("Aa", "BB")))
-                .isPresent()
-                .isEqualTo(AssignedLedgers.chooseMaintainer(1, List.of("BB", "Aa")));
+        assertThat(AssignedLedgers.isMaintainer("Aa", 1, List.of("Aa", "BB")))
+                .isNotEqualTo(AssignedLedgers.isMaintainer("BB", 1, List.of("BB", "Aa")));
     }
 }
