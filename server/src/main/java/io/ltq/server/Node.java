@@ -97,7 +97,7 @@ final class Node implements AutoCloseable {
         logStore.pauseRetentionWhile(() -> !api.keys.hasCaughtUp());
         api.admission.addLoadListener(config.self(), membership::reportLoads);
         bindMetrics(metrics);
-        ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics));
+        ApiLayer.ApiOpening opening = api.openToNodes(createOperatorRoutes(metrics, coordinators));
         awaitStartup(CompletableFuture.allOf(joined, initialized));
         logStore.startBookie();
         if (!options.warmUpDuration.isZero()) {
@@ -165,9 +165,9 @@ final class Node implements AutoCloseable {
         metrics.bindLog(logStore);
     }
 
-    private Consumer<Router> createOperatorRoutes(NodeMetrics metrics) {
-        Consumer<Router> routes =
-                new OperatorEndpoints(api.authenticator, membership, logStore, api.forwarder, this::getLoad)::addRoutes;
+    private Consumer<Router> createOperatorRoutes(NodeMetrics metrics, CoordinatorClients coordinators) {
+        Consumer<Router> routes = new OperatorEndpoints(
+                api.authenticator, membership, logStore, api.forwarder, coordinators, this::getLoad)::addRoutes;
         return routes.andThen(new HealthEndpoints(api.readiness, metrics.getRegistry())::addRoutes)
                 .andThen(new StaticResources()::addRoutes);
     }

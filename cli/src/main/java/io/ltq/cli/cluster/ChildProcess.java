@@ -10,19 +10,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A JVM that runs another ltq command, with its output in a log file. */
 record ChildProcess(ProcessDescription description, Process process) {
     private static final int REPORTED_LOG_LINES = 15;
 
     /** Starts the process {@code id} with its data directory and log file in {@code directory}. */
-    static ChildProcess start(String id, String url, Path directory, List<String> jvmOptions, List<String> arguments)
+    static ChildProcess start(
+            String id,
+            @Nullable String zone,
+            String url,
+            Path directory,
+            List<String> jvmOptions,
+            List<String> arguments)
             throws IOException {
         Path dataDirectory = directory.resolve(id);
         Path logFile = directory.resolve(id + ".log");
         List<String> command = createJavaCommand(jvmOptions);
         command.addAll(arguments);
         command.add("--data-dir=" + dataDirectory);
+        if (zone != null) {
+            command.add("--zone=" + zone);
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
@@ -30,7 +40,8 @@ record ChildProcess(ProcessDescription description, Process process) {
         builder.environment().keySet().removeIf(name -> name.startsWith("LTQ_") && !name.equals("LTQ_LOG_LEVEL"));
         Process process = builder.start();
         return new ChildProcess(
-                new ProcessDescription(id, url, process.pid(), dataDirectory.toString(), command, logFile.toString()),
+                new ProcessDescription(
+                        id, zone, url, process.pid(), dataDirectory.toString(), command, logFile.toString()),
                 process);
     }
 

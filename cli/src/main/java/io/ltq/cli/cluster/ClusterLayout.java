@@ -6,9 +6,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The ports and files of a cluster on this machine: ten ports for each node, then twenty for the coordinators. */
-public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount, int basePort) {
+/**
+ * The ports, files and zones of a cluster on this machine: ten ports for each node, then twenty for the coordinators.
+ *
+ * @param zoneCount null if the processes have no zones
+ */
+public record ClusterLayout(
+        Path directory,
+        int nodeCount,
+        int coordinatorCount,
+        int basePort,
+        @Nullable Integer zoneCount) {
     static final String DESCRIPTION_FILE = "cluster.json";
     static final String OPERATOR_TOKEN_FILE = "operator-token";
 
@@ -23,7 +33,16 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
         if (basePort < 1 || basePort > maxBasePort) {
             throw new IllegalArgumentException("--base-port must be in [1, " + maxBasePort + "], got " + basePort);
         }
+        if (zoneCount != null && (zoneCount < 1 || zoneCount > nodeCount)) {
+            throw new IllegalArgumentException(
+                    "--zones must be in [1, " + nodeCount + "], the number of nodes, got " + zoneCount);
+        }
         directory = directory.toAbsolutePath().normalize();
+    }
+
+    /** Creates a layout without zones. */
+    public ClusterLayout(Path directory, int nodeCount, int coordinatorCount, int basePort) {
+        this(directory, nodeCount, coordinatorCount, basePort, null);
     }
 
     /** Finds unused ports below the range from which the kernel assigns outgoing connections. */
@@ -34,6 +53,12 @@ public record ClusterLayout(Path directory, int nodeCount, int coordinatorCount,
                 .findFirst()
                 .orElseThrow(() ->
                         new IllegalStateException("found no " + countPorts(nodeCount) + " consecutive free ports"));
+    }
+
+    /** Returns the zone of the node or coordinator with {@code index}. */
+    @Nullable
+    String getZone(int index) {
+        return zoneCount == null ? null : "zone-" + index % zoneCount;
     }
 
     int getNodePort(int index) {

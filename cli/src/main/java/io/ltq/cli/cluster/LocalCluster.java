@@ -112,6 +112,7 @@ public final class LocalCluster {
                     List.of("coordinator", "--index=" + index, "--ensemble=" + String.join(",", addresses));
             coordinators.add(ChildProcess.start(
                     ids.get(index),
+                    layout.getZone(index),
                     "zk://" + addresses.get(index),
                     layout.directory(),
                     COORDINATOR_JVM_OPTIONS,
@@ -139,7 +140,12 @@ public final class LocalCluster {
                     new ArrayList<>(List.of("node", "--node-id=" + id, "--port=" + layout.getNodePort(index)));
             arguments.addAll(sharedArguments);
             nodes.add(ChildProcess.start(
-                    id, "http://127.0.0.1:" + layout.getNodePort(index), layout.directory(), jvmOptions, arguments));
+                    id,
+                    layout.getZone(index),
+                    "http://127.0.0.1:" + layout.getNodePort(index),
+                    layout.directory(),
+                    jvmOptions,
+                    arguments));
         }
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +20,12 @@ import picocli.CommandLine.Option;
 final class StartCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes (default: 3).")
     private int nodeCount = 3;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Assign the nodes and coordinators in turn to zone-0, zone-1 and so on (default: no zones).")
+    private @Nullable Integer zoneCount;
 
     @Option(
             names = "--base-port",
@@ -44,7 +51,7 @@ final class StartCommand implements Callable<Integer> {
         if (!heapSize.matches("[1-9]\\d*[mMgG]")) {
             throw new IllegalArgumentException("--heap must be a size such as 512m or 2g, got " + heapSize);
         }
-        ClusterLayout layout = new ClusterLayout(dataDirectory, nodeCount, 3, basePort);
+        ClusterLayout layout = new ClusterLayout(dataDirectory, nodeCount, 3, basePort, zoneCount);
         LocalCluster cluster =
                 new LocalCluster(layout, List.of("-Xms" + heapSize, "-Xmx" + heapSize), nodeOptions.toArguments());
         CountDownLatch stopped = new CountDownLatch(1);

@@ -1,12 +1,17 @@
 package io.ltq.cli.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.ltq.api.Json;
 import io.ltq.cli.ExitCodes;
 import io.ltq.cli.output.Terminal;
 import io.ltq.server.operator.ClusterStatus;
 import io.ltq.server.operator.NodeLoad;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,22 +20,24 @@ import picocli.CommandLine.Option;
 /** Prints the state of a running cluster. */
 @Command(
         name = "status",
-        description = "Show the nodes, their load, whether each is safe to stop, and the hottest pods.",
+        description = "Show the nodes and zones, their load, whether each is safe to stop, and the hottest pods.",
         footer = {
             "%nExample, in a rolling upgrade:",
             "  ltq cluster status --server $URL --operator-token-file token --safe-to-stop node-2 && systemctl stop ltq-node"
         })
 final class StatusCommand implements Callable<Integer> {
-    private static final String NODE_FORMAT = "%-14s %-30s %-10s %8s %5s  %s%n";
+    private static final String NODE_FORMAT = "%-14s %s%-30s %-10s %8s %5s  %s%n";
+    private static final String ZONE_FORMAT = "%-14s %5s %12s  %s%n";
 
     @Mixin
     private final OperatorOptions operatorOptions = new OperatorOptions();
 
     @Option(
             names = "--safe-to-stop",
-            paramLabel = "NODE",
-            description = "Exit with 1 unless this node is safe to stop.")
-    private @Nullable String checkedNodeId;
+            paramLabel = "NAME",
+            description =
+                    "Exit with 1 unless this node, or this zone with all its nodes and coordinators, is safe to stop.")
+    private @Nullable String checkedName;
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
@@ -43,24 +50,48 @@ final class StatusCommand implements Callable<Integer> {
         } else {
             printTables(status);
         }
-        if (checkedNodeId != null
-                && status.nodes().stream().noneMatch(node -> node.id().equals(checkedNodeId) && node.safeToStop())) {
-            throw new IllegalStateException(checkedNodeId + " is not a member that is safe to stop");
+        if (checkedName != null) {
+            requireSafeToStop(status, checkedName);
         }
         return ExitCodes.SUCCESS;
     }
 
-    private static void printTables(ClusterStatus status) {
-        System.out.printf(NODE_FORMAT, "NODE", "URL", "STATE", "QUERIES", "CPU", "SAFE TO STOP");
+    /** If a node and a zone have the same {@code name}, both must be safe to stop. */
+    private static void requireSafeToStop(ClusterStatus status, String name) {
+        List<Boolean> verdicts = Stream.concat(
+                        status.nodes().stream()
+                                .filter(node -> node.id().equals(name))
+                                .map(ClusterStatus.NodeStatus::safeToStop),
+                        listZones(status).stream()
+                                .filter(zone -> zone.name().equalsIgnoreCase(name))
+                                .map(ClusterStatus.ZoneStatus::safeToStop))
+                .toList();
+        if (verdicts.isEmpty() || verdicts.contains(false)) {
+            throw new IllegalStateException(name + " is not a " + (status.zones() == null ? "member" : "member or zone")
+                    + " that is safe to stop");
+        }
+    }
+
+    private static List<ClusterStatus.ZoneStatus> listZones(ClusterStatus status) {
+        return requireNonNullElse(status.zones(), List.of());
+    }
+
+    private static void printNodes(ClusterStatus status) {
+        Function<@Nullable String, String> formatZone =
+                zone -> status.zones() == null ? "" : "%-14s ".formatted(requireNonNullElse(zone, "-"));
+        System.out.printf(
+                NODE_FORMAT, "NODE", formatZone.apply("ZONE"), "URL", "STATE", "QUERIES", "CPU", "SAFE TO STOP");
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             NodeLoad load = node.load();
+            String zone = formatZone.apply(node.zone());
             String safety = node.safeToStop() ? "yes" : "no";
             if (load == null) {
-                System.out.printf(NODE_FORMAT, node.id(), node.url(), "no answer", "-", "-", safety);
+                System.out.printf(NODE_FORMAT, node.id(), zone, node.url(), "no answer", "-", "-", safety);
             } else {
                 System.out.printf(
                         NODE_FORMAT,
                         node.id(),
+                        zone,
                         node.url(),
                         load.ready() ? "ready" : "not ready",
                         load.runningQueryCount(),
@@ -70,7 +101,30 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (status.downNodes() != null) {
             status.downNodes()
-                    .forEach(node -> System.out.printf(NODE_FORMAT, node.id(), node.url(), "down", "-", "-", "-"));
+                    .forEach(node -> System.out.printf(
+                            NODE_FORMAT, node.id(), formatZone.apply(node.zone()), node.url(), "down", "-", "-", "-"));
+        }
+    }
+
+    private static void printZones(ClusterStatus status) {
+        System.out.printf("%n" + ZONE_FORMAT, "ZONE", "NODES", "COORDINATORS", "SAFE TO STOP");
+        for (ClusterStatus.ZoneStatus zone : listZones(status)) {
+            System.out.printf(
+                    ZONE_FORMAT,
+                    zone.name(),
+                    zone.nodeCount(),
+                    zone.coordinatorCount(),
+                    zone.safeToStop() ? "yes" : "no");
+        }
+        if (status.zoneWarnings() != null) {
+            status.zoneWarnings().forEach(warning -> System.out.println("Warning: " + warning));
+        }
+    }
+
+    private static void printTables(ClusterStatus status) {
+        printNodes(status);
+        if (status.zones() != null) {
+            printZones(status);
         }
         System.out.printf(
                 "%nQuery log: %d ledgers, %d under-replicated%n",

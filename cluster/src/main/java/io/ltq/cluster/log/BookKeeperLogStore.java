@@ -14,7 +14,6 @@ import io.ltq.cluster.log.bookie.BookieConfig;
 import io.ltq.cluster.log.bookie.BookieSupervisor;
 import io.ltq.cluster.log.ledger.CopyInspector;
 import io.ltq.cluster.log.ledger.LedgerClient;
-import io.ltq.cluster.log.ledger.LedgerCopier;
 import io.ltq.cluster.log.ledger.LedgerRotation;
 import io.ltq.cluster.log.ledger.LogContent;
 import io.ltq.cluster.log.ledger.LogLocation;
@@ -130,11 +129,11 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         MaintenanceConfig maintenance =
                 new MaintenanceConfig(config.copyCount(), config.retention(), tuning.absenceTimeout(), tuning.clock());
         retention = new LedgerRetention(client, catalog, registry, clusterClock, bookie::listCurrentDisks, maintenance);
-        LedgerCopier copier = new LedgerCopier(client);
-        repair = new LedgerRepair(copier, catalog, registry, maintenance);
+
+        repair = new LedgerRepair(client, catalog, registry, maintenance);
         BookieCatchUp catchUp = new BookieCatchUp(
                 bookie.getRestartGuard(),
-                copier,
+                inspector,
                 catalog,
                 () -> bookie.listCurrentDisks().keySet());
 
@@ -146,6 +145,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
         executors.repeatTask("rotation", ClusterTimes.TICK_INTERVAL, () -> rotation.maintainLedgers(isMember()));
         repeatAsMember("move", mover::moveLogs);
         repeatAsMember("repair", () -> repair.repairLedgers(assigned.getLedgers()));
+        repeatAsMember("spread", () -> repair.spreadLedger(assigned.getLedgers()));
         repeatAsMember("retention", () -> {
             boolean hasListedLedgers = assigned.refreshLedgers();
             // After the refresh, so that a suspension of this machine cannot date a ledger before its state was read.
@@ -360,6 +360,7 @@ public final class BookKeeperLogStore implements QueryLogStore, AutoCloseable {
                     LogFailures.awaitResults("inspect the copies", inspections),
                     registry.listMembers(),
                     liveBookies,
+                    registry::findZone,
                     config.copyCount());
         });
     }

@@ -28,7 +28,7 @@ import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Moves the log of a long query into a ledger of its own, so that the former ledger can be closed, and thus repaired and
- * deleted. It does so when that ledger retains the logs of ended queries or has fewer copies than a new one would.
+ * deleted. It does so when that ledger retains the logs of ended queries or has fewer copies, or copies in fewer zones, than a new one would.
  *
  * <p>A move is a takeover by the writer itself: it copies the records and then stores the next claim, so it cannot
  * succeed together with another node's takeover. Thread-safe. One thread calls {@link #moveLogs}, which blocks.
@@ -81,7 +81,8 @@ final class LogMover {
             int copyCount = countCopies(ledger.getLedgerMetadata(), earlierEntryIds.getOrDefault(ledger.getId(), -1L));
             for (MovableLog log : logs) {
                 // A node may have been removed during the inspection or the previous move.
-                boolean lacksCopy = copyCount < services.client().getNewEnsembleSize();
+                boolean lacksCopy = copyCount < services.client().getNewEnsembleSize()
+                        || services.client().lacksZone(ledger.getLedgerMetadata());
                 boolean retainsLogs = isOlderThan(log, moveDelay.multipliedBy(2))
                         && log.getPlacement().slot().retainsClosedLogs();
                 if ((lacksCopy || retainsLogs) && services.client().canCreateLedger() && openLogs.contains(log)) {

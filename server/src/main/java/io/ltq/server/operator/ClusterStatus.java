@@ -4,13 +4,20 @@ import io.ltq.fetch.PodLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code GET /v1/cluster}. A node of version 0.1.0 sends no {@code downNodes}. */
+/**
+ * The body of {@code GET /v1/cluster}. A node of version 0.1.0 sends no {@code downNodes}.
+ *
+ * @param zones null if no member has a zone
+ * @param zoneWarnings why the loss of a zone would stop the cluster; null if no member has a zone
+ */
 public record ClusterStatus(
         List<NodeStatus> nodes,
         @Nullable List<DownNode> downNodes,
         List<PodLoad> hottestPods,
         long ledgerCount,
-        long underReplicatedLedgerCount) {
+        long underReplicatedLedgerCount,
+        @Nullable List<ZoneStatus> zones,
+        @Nullable List<String> zoneWarnings) {
     /**
      * One member.
      *
@@ -21,9 +28,17 @@ public record ClusterStatus(
     public record NodeStatus(
             String id,
             String url,
+            @Nullable String zone,
             boolean safeToStop,
             @Nullable NodeLoad load) {}
 
+    /**
+     * One zone with a member or a coordinator that answers.
+     *
+     * @param safeToStop whether logs, keys and the coordinators keep their quorums without all processes of the zone
+     */
+    public record ZoneStatus(String name, int nodeCount, int coordinatorCount, boolean safeToStop) {}
+
     /** A former member, which stopped or was removed at the RFC 3339 time {@code since}. */
-    public record DownNode(String id, String url, String since) {}
+    public record DownNode(String id, String url, @Nullable String zone, String since) {}
 }

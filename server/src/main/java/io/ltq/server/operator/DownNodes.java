@@ -16,7 +16,9 @@ final class DownNodes {
 
     synchronized void recordMembers(List<Member> members, Instant now) {
         for (Member member : previousMembers) {
-            nodesById.put(member.nodeId(), new ClusterStatus.DownNode(member.nodeId(), member.url(), now.toString()));
+            nodesById.put(
+                    member.nodeId(),
+                    new ClusterStatus.DownNode(member.nodeId(), member.url(), member.zone(), now.toString()));
         }
         members.forEach(member -> nodesById.remove(member.nodeId()));
         previousMembers = members;

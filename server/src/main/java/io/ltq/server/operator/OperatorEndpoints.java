@@ -2,10 +2,14 @@ package io.ltq.server.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Lists;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.coordinator.CoordinatorAddress;
+import io.ltq.cluster.coordinator.CoordinatorClients;
+import io.ltq.cluster.coordinator.CoordinatorStatus;
 import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.log.ReplicationReport;
 import io.ltq.cluster.log.metadata.Registration;
@@ -48,6 +52,7 @@ public final class OperatorEndpoints {
     private final ZooKeeperMembership membership;
     private final BookKeeperLogStore logStore;
     private final Forwarder forwarder;
+    private final CoordinatorClients coordinators;
     private final Supplier<NodeLoad> localLoad;
     private final DownNodes downNodes = new DownNodes();
 
@@ -56,11 +61,13 @@ public final class OperatorEndpoints {
             ZooKeeperMembership membership,
             BookKeeperLogStore logStore,
             Forwarder forwarder,
+            CoordinatorClients coordinators,
             Supplier<NodeLoad> localLoad) {
         this.authenticator = authenticator;
         this.membership = membership;
         this.logStore = logStore;
         this.forwarder = forwarder;
+        this.coordinators = coordinators;
         this.localLoad = localLoad;
         membership.addListener(this::recordMembers);
         recordMembers();
@@ -103,9 +110,31 @@ public final class OperatorEndpoints {
                         .map(body -> loads.put(member, Json.decodeValue(body.getBytes(), NodeLoad.class)))
                         .otherwiseEmpty())
                 .toList();
-        return Future.all(probes)
+        List<Future<ZoneLayout.Coordinator>> coordinatorProbes = hasZones(members)
+                ? coordinators.getAddresses().stream()
+                        .map(address -> call.getContext().executeBlocking(() -> probeCoordinator(address), false))
+                        .toList()
+                : List.of();
+        return Future.all(Future.all(probes), Future.all(coordinatorProbes))
                 .compose(all -> call.adaptFuture(logStore.reportReplication(node -> isReady(node, loads))))
-                .compose(replication -> call.sendJson(createClusterStatus(members, formerMembers, loads, replication)));
+                .compose(replication -> call.sendJson(createClusterStatus(
+                        members,
+                        formerMembers,
+                        loads,
+                        replication,
+                        Lists.transform(coordinatorProbes, Future::result))));
+    }
+
+    private static boolean hasZones(List<Member> members) {
+        return members.stream().anyMatch(member -> member.zone() != null);
+    }
+
+    private ZoneLayout.Coordinator probeCoordinator(CoordinatorAddress address) {
+        CoordinatorStatus status = coordinators.fetchStatus(address);
+        return status == null
+                ? new ZoneLayout.Coordinator(address.toString(), null, false)
+                : new ZoneLayout.Coordinator(
+                        address.toString(), status.zone(), status.replica().voting());
     }
 
     /** A node that is not ready may be draining, so its copies are about to go. */
@@ -121,11 +150,13 @@ public final class OperatorEndpoints {
             List<Member> members,
             List<ClusterStatus.DownNode> formerMembers,
             Map<Member, NodeLoad> loads,
-            ReplicationReport replication) {
+            ReplicationReport replication,
+            List<ZoneLayout.Coordinator> coordinators) {
         List<ClusterStatus.NodeStatus> nodes = members.stream()
                 .map(member -> new ClusterStatus.NodeStatus(
                         member.nodeId(),
                         member.url(),
+                        member.zone(),
                         replication.isSafeToStop(member.nodeId()) && !isAwaitedKeySource(member, loads),
                         loads.get(member)))
                 .toList();
@@ -134,8 +165,26 @@ public final class OperatorEndpoints {
                 .sorted(PodLoad.HOTTEST_FIRST)
                 .limit(HOTTEST_POD_COUNT)
                 .toList();
+        ZoneLayout layout = hasZones(members) ? new ZoneLayout(members, coordinators) : null;
         return new ClusterStatus(
-                nodes, formerMembers, hottestPods, replication.ledgerCount(), replication.underReplicatedLedgerCount());
+                nodes,
+                formerMembers,
+                hottestPods,
+                replication.ledgerCount(),
+                replication.underReplicatedLedgerCount(),
+                layout == null
+                        ? null
+                        : layout.listZones(zone ->
+                                !replication.requiredZones().contains(zone) && !isNeededForKeys(zone, members, loads)),
+                layout == null ? null : layout.listWarnings());
+    }
+
+    /** Without {@code zone}, a key needs both its other registrars, which may be any members of the other zones. */
+    private static boolean isNeededForKeys(String zone, List<Member> members, Map<Member, NodeLoad> loads) {
+        return members.stream().anyMatch(member -> {
+            NodeLoad load = loads.get(member);
+            return zone.equals(member.zone()) ? isAwaitedKeySource(member, loads) : load == null || !load.ready();
+        });
     }
 
     private static boolean isAwaitedKeySource(Member member, Map<Member, NodeLoad> loads) {

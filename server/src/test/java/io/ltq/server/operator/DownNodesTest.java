@@ -26,7 +26,7 @@ class DownNodesTest {
         downNodes.recordMembers(List.of(createMember("a", 2)), expiryTime);
 
         assertThat(downNodes.listNodes(expiryTime))
-                .containsExactly(new ClusterStatus.DownNode("b", "http://b", "2027-01-08T10:00:00Z"));
+                .containsExactly(new ClusterStatus.DownNode("b", "http://b", null, "2027-01-08T10:00:00Z"));
         assertThat(downNodes.listNodes(expiryTime.plusSeconds(1))).isEmpty();
     }
 

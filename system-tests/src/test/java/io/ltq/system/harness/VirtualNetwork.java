@@ -36,7 +36,9 @@ public final class VirtualNetwork implements AutoCloseable {
         /** Each node is connected through a {@link DelayRelay}. */
         DELAY_RELAYS,
         /** Nodes fetch over HTTP/1.1. */
-        HTTP1_PODS
+        HTTP1_PODS,
+        /** The nodes and the coordinators are assigned in turn to three zones. */
+        ZONES
     }
 
     /** Reserved for documentation by RFC 5737. */
@@ -129,6 +131,7 @@ public final class VirtualNetwork implements AutoCloseable {
             Coordinator.bootstrap(directory.resolve(id));
             coordinators.add(describeProcess(
                     id,
+                    index,
                     "zk://" + ENSEMBLE.get(index),
                     List.of("coordinator", "--index=" + index, "--ensemble=" + String.join(",", ENSEMBLE))));
         }
@@ -151,18 +154,21 @@ public final class VirtualNetwork implements AutoCloseable {
                     "--coordinators=" + String.join(",", ENSEMBLE),
                     "--operator-token-file=" + tokenFile));
             arguments.addAll((options.contains(Option.HTTP1_PODS) ? settings.withoutHttp2() : settings).toArguments());
-            nodes.add(describeProcess(id, "http://" + address + ":8080", arguments));
+            nodes.add(describeProcess(id, index, "http://" + address + ":8080", arguments));
         }
         return nodes;
     }
 
-    private ProcessDescription describeProcess(String id, String url, List<String> arguments) {
+    private ProcessDescription describeProcess(String id, int index, String url, List<String> arguments) {
         List<String> command = new ArrayList<>(
                 List.of("ip", "netns", "exec", id, "env", "LTQ_JAVA_OPTS=-Xmx768m " + TestCluster.JVM_OPTIONS));
         command.addAll(Commands.createLtqCommand(arguments));
         command.addAll(List.of(
                 "--data-dir=" + directory.resolve(id),
                 "--certificates=" + getCertificates().directory()));
+        if (options.contains(Option.ZONES)) {
+            command.add("--zone=zone-" + index % ENSEMBLE.size());
+        }
         return TestCluster.describeProcess(directory, id, url, command);
     }
 

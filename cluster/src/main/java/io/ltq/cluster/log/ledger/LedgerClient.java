@@ -1,10 +1,12 @@
 package io.ltq.cluster.log.ledger;
 
 import io.ltq.cluster.log.metadata.BookieRegistry;
+import io.ltq.cluster.log.metadata.CopyPlacement;
 import io.ltq.cluster.log.metadata.CuratorMetadataDriver;
 import io.ltq.cluster.log.metadata.LogFailures;
 import io.ltq.cluster.log.metadata.Registration;
 import io.ltq.cluster.log.metadata.RegistryClient;
+import io.ltq.cluster.log.metadata.ZonePlacementPolicy;
 import io.ltq.cluster.log.security.BookieSecurity;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
-import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
 import org.apache.bookkeeper.client.LedgerRecovery;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -52,6 +53,7 @@ public final class LedgerClient implements Closeable {
         registryClient = new RegistryClient(registry, nodeId, copyCount);
         ClientConfiguration configuration = createConfiguration();
         CuratorMetadataDriver.configureClient(configuration, registryClient, ledgerManager);
+        ZonePlacementPolicy.configureClient(configuration, registryClient);
         security.configureClient(configuration, registry);
         try {
             bookKeeper = BookKeeper.forConfig(configuration)
@@ -70,7 +72,6 @@ public final class LedgerClient implements Closeable {
         configuration.setNumIOThreads(1);
         configuration.setNumWorkerThreads(1);
         configuration.setThrottleValue(0);
-        configuration.setEnsemblePlacementPolicy(DefaultEnsemblePlacementPolicy.class);
 
         // One silent bookie delays no add, so the timeouts can be long enough to outlast a stall of two.
         configuration.setDelayEnsembleChange(true);
@@ -116,19 +117,26 @@ public final class LedgerClient implements Closeable {
     }
 
     public boolean canCreateLedger() {
-        return registryClient.getCandidates().size() >= getAckQuorumSize(copyCount);
+        return registryClient.getPlacement().getCandidates().size() >= getAckQuorumSize(copyCount);
     }
 
     /** Returns whether a ledger created now could have the same bookies that {@code ledger} is written to. */
     boolean isWellPlaced(LedgerMetadata ledger) {
         List<BookieId> ensemble = ledger.getAllEnsembles().lastEntry().getValue();
-        Set<BookieId> candidates = registryClient.getCandidates();
-        return candidates.containsAll(ensemble) && ensemble.size() == chooseEnsembleSize(candidates);
+        CopyPlacement placement = registryClient.getPlacement();
+        return placement.getCandidates().containsAll(ensemble)
+                && ensemble.size() == chooseEnsembleSize(placement.getCandidates())
+                && !placement.canSpread(ensemble);
+    }
+
+    /** Returns whether a ledger created now would have its copies in more zones than some fragment of {@code ledger}. */
+    public boolean lacksZone(LedgerMetadata ledger) {
+        return ledger.getAllEnsembles().values().stream().anyMatch(registryClient.getPlacement()::canSpread);
     }
 
     /** Returns the number of copies that a ledger created now would have. */
     public int getNewEnsembleSize() {
-        return chooseEnsembleSize(registryClient.getCandidates());
+        return chooseEnsembleSize(registryClient.getPlacement().getCandidates());
     }
 
     private int chooseEnsembleSize(Set<BookieId> candidates) {

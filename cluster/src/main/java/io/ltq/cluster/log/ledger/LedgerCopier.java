@@ -18,23 +18,20 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.ReadEntryCallback;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.util.AvailabilityOfEntriesOfLedger;
 
-/** Lists the entries of one bookie, and copies to it those that it lacks, at a bounded rate. Thread-safe; methods block. */
+/** Copies to a bookie the entries that it lacks, at a bounded rate. Thread-safe; methods block. */
 public final class LedgerCopier {
-    /** A fifth of what a node sends to bookies at peak load. Each node copies its share of the ledgers. */
-    private static final int MAX_BYTES_PER_SECOND = 8 << 20;
-
     private static final int BATCH_ENTRY_COUNT = 8;
 
     private final LedgerClient client;
-    private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
+    private final RateLimiter byteLimiter;
 
-    public LedgerCopier(LedgerClient client) {
+    public LedgerCopier(LedgerClient client, int maxBytesPerSecond) {
         this.client = client;
+        byteLimiter = RateLimiter.create(maxBytesPerSecond);
     }
 
     /** Returns the number of entries copied, once {@code target} has all entries of {@code ledger}. */
@@ -58,38 +55,6 @@ public final class LedgerCopier {
             }
         }
         return missingIds.size();
-    }
-
-    /** Returns the entries that {@code bookie} has of a ledger in recovery, once its writer can add none there. */
-    public AvailabilityOfEntriesOfLedger fenceAndListEntries(long ledgerId, BookieId bookie) {
-        return LogFailures.awaitResult(
-                "compare ledger " + ledgerId + " with its copy on " + bookie,
-                fenceLedger(ledgerId, bookie).thenCompose(ignored -> client.listEntries(ledgerId, bookie)));
-    }
-
-    private CompletableFuture<Void> fenceLedger(long ledgerId, BookieId bookie) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        ReadEntryCallback callback = (code, id, entryId, entry, context) -> {
-            if (code == BKException.Code.OK || code == BKException.Code.NoSuchEntryException) {
-                result.complete(null);
-            } else {
-                result.completeExceptionally(BKException.create(code));
-            }
-        };
-        try {
-            client.getBookieClient()
-                    .readEntry(
-                            bookie,
-                            ledgerId,
-                            BookieProtocol.LAST_ADD_CONFIRMED,
-                            callback,
-                            /* ctx= */ null,
-                            BookieProtocol.FLAG_DO_FENCING,
-                            DigestManager.generateMasterKey(LedgerClient.PASSWORD));
-        } catch (GeneralSecurityException e) {
-            result.completeExceptionally(e);
-        }
-        return result;
     }
 
     /** Completes with the size of the entry in bytes. */

@@ -1,7 +1,7 @@
 package io.ltq.cluster.log.maintenance;
 
 import io.ltq.cluster.log.bookie.RestartGuard;
-import io.ltq.cluster.log.ledger.LedgerCopier;
+import io.ltq.cluster.log.ledger.CopyInspector;
 import io.ltq.cluster.log.metadata.LedgerAttributes;
 import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.util.List;
@@ -20,15 +20,15 @@ import org.apache.bookkeeper.versioning.Versioned;
 public final class BookieCatchUp {
 
     private final RestartGuard guard;
-    private final LedgerCopier copier;
+    private final CopyInspector inspector;
     private final LedgerCatalog catalog;
     private final Supplier<Set<BookieId>> currentDisks;
 
     /** {@code currentDisks} returns the bookies, running or not, whose disks have not been replaced. */
     public BookieCatchUp(
-            RestartGuard guard, LedgerCopier copier, LedgerCatalog catalog, Supplier<Set<BookieId>> currentDisks) {
+            RestartGuard guard, CopyInspector inspector, LedgerCatalog catalog, Supplier<Set<BookieId>> currentDisks) {
         this.guard = guard;
-        this.copier = copier;
+        this.inspector = inspector;
         this.catalog = catalog;
         this.currentDisks = currentDisks;
     }
@@ -63,6 +63,6 @@ public final class BookieCatchUp {
         OptionalLong lastEntryId = LedgerAttributes.findLastEntryId(ledger, bookie);
         return lastEntryId.isPresent()
                 ? entryId -> entryId <= lastEntryId.getAsLong()
-                : copier.fenceAndListEntries(ledger.getLedgerId(), bookie)::isEntryAvailable;
+                : inspector.fenceAndListEntries(ledger.getLedgerId(), bookie)::isEntryAvailable;
     }
 }

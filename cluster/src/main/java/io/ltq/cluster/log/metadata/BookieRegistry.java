@@ -3,6 +3,7 @@ package io.ltq.cluster.log.metadata;
 import io.ltq.api.Json;
 import java.io.Closeable;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.zookeeper.CreateMode;
+import org.jspecify.annotations.Nullable;
 
 /** The ephemeral registrations of all nodes, cached from ZooKeeper. Thread-safe; only changes block. */
 public final class BookieRegistry implements Closeable {
@@ -27,6 +29,7 @@ public final class BookieRegistry implements Closeable {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Registration, Long> sessionIds = Map.of();
     private volatile List<Registration> memberRegistrations = List.of();
+    private volatile CopyPlacement placement = new CopyPlacement(Map.of(), Set.of());
 
     /** The cache replaces the object of a changed node, so the others need not be decoded again. Guarded by this. */
     private IdentityHashMap<ChildData, Registration> decodedNodes = new IdentityHashMap<>();
@@ -72,6 +75,9 @@ public final class BookieRegistry implements Closeable {
                 .toList();
         if (!current.equals(memberRegistrations)) {
             memberRegistrations = current;
+            Map<BookieId, String> zones = new HashMap<>();
+            current.forEach(node -> zones.compute(node.bookieId(), (bookie, previous) -> findZone(node.nodeId())));
+            placement = new CopyPlacement(zones, selectBookies(Registration::isWritable));
             listeners.forEach(Runnable::run);
         }
     }
@@ -94,6 +100,16 @@ public final class BookieRegistry implements Closeable {
     /** Returns the same object until the members or their registrations change. */
     public List<Registration> listMembers() {
         return memberRegistrations;
+    }
+
+    /** Returns null unless {@code nodeId} is a member with a zone. */
+    public @Nullable String findZone(String nodeId) {
+        return members.findZone(nodeId);
+    }
+
+    /** Returns the placement whose candidates are all writable bookies of members. */
+    public CopyPlacement getPlacement() {
+        return placement;
     }
 
     /** Returns the bookies of the members that match {@code filter}. */

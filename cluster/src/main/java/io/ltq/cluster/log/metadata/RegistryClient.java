@@ -16,28 +16,34 @@ public final class RegistryClient implements RegistrationClient {
     private final BookieRegistry registry;
     private final String nodeId;
     private final int copyCount;
-    private volatile Set<BookieId> candidates = Set.of();
+    private volatile CopyPlacement placement;
 
     public RegistryClient(BookieRegistry registry, String nodeId, int copyCount) {
         this.registry = registry;
         this.nodeId = nodeId;
         this.copyCount = copyCount;
-        registry.addListener(() -> candidates = selectCandidates());
+        placement = registry.getPlacement();
+        registry.addListener(() -> placement = selectPlacement());
     }
 
-    /** Returns the bookies on which this node may place a ledger. */
-    public Set<BookieId> getCandidates() {
-        return candidates;
+    /** Returns the placement of this node's ledgers. */
+    public CopyPlacement getPlacement() {
+        return placement;
     }
 
     /**
-     * Omits this node's own bookie where enough others exist: the crash of a writer
+     * Omits this node's own bookie where the others suffice in number and zones: the crash of a writer
      * then costs no copy, and its ledger stays recoverable through the crash of any second node.
      */
-    private Set<BookieId> selectCandidates() {
-        Set<BookieId> others = registry.selectBookies(
-                node -> node.isWritable() && !node.nodeId().equals(nodeId));
-        return others.size() >= copyCount ? others : registry.selectBookies(Registration::isWritable);
+    private CopyPlacement selectPlacement() {
+        CopyPlacement all = registry.getPlacement();
+        CopyPlacement others = all.withoutCandidates(
+                registry.selectBookies(node -> node.nodeId().equals(nodeId)));
+        return others.getCandidates().size() >= copyCount
+                        && all.countZones(others.getCandidates())
+                                >= Math.min(copyCount, all.countZones(all.getCandidates()))
+                ? others
+                : all;
     }
 
     @Override
@@ -54,7 +60,7 @@ public final class RegistryClient implements RegistrationClient {
 
     @Override
     public CompletableFuture<Versioned<Set<BookieId>>> getWritableBookies() {
-        return createResult(candidates);
+        return createResult(placement.getCandidates());
     }
 
     @Override
@@ -69,7 +75,7 @@ public final class RegistryClient implements RegistrationClient {
 
     @Override
     public CompletableFuture<Void> watchWritableBookies(RegistrationListener listener) {
-        registry.addListener(() -> listener.onBookiesChanged(new Versioned<>(candidates, Version.ANY)));
+        registry.addListener(() -> listener.onBookiesChanged(new Versioned<>(placement.getCandidates(), Version.ANY)));
         return CompletableFuture.completedFuture(null);
     }
 
