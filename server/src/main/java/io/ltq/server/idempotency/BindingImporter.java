@@ -16,14 +16,14 @@ import org.slf4j.LoggerFactory;
 final class BindingImporter {
     private static final Logger LOG = LoggerFactory.getLogger(BindingImporter.class);
 
-    private final String nodeId;
+    private final String registrarId;
     private final Registrar registrar;
     private final Function<Member, RegistrarCalls> peers;
     private final Executor thread;
     private final Set<Member> activeSources = new HashSet<>();
 
-    BindingImporter(String nodeId, Registrar registrar, Function<Member, RegistrarCalls> peers, Executor thread) {
-        this.nodeId = nodeId;
+    BindingImporter(String registrarId, Registrar registrar, Function<Member, RegistrarCalls> peers, Executor thread) {
+        this.registrarId = registrarId;
         this.registrar = registrar;
         this.peers = peers;
         this.thread = thread;
@@ -42,7 +42,7 @@ final class BindingImporter {
     /** Returns the reply with the last page. */
     private CompletableFuture<PageReply> importPages(Coverage.Import pending, long position) {
         return peers.apply(pending.source())
-                .readPage(new PageRequest(nodeId, pending.members(), pending.importedIds(), position))
+                .readPage(new PageRequest(registrarId, pending.memberFingerprint(), pending.departedIds(), position))
                 .thenComposeAsync(
                         reply -> {
                             BindingTable.Page page = reply.page();

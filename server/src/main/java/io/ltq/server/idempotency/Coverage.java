@@ -1,13 +1,16 @@
 package io.ltq.server.idempotency;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.ltq.cluster.Member;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The registrar has <i>caught up</i> when it has imported from every other member, each of which had the same member
  * list by then. From there on it covers a key for as long as it is the key's registrar without interruption. A start or
- * a removal from the cluster leaves it with no key.
+ * a removal from the cluster leaves it with no key. Another node's departure needs new imports only if it gives this node keys.
  *
  * <p>Imports find nothing of a key whose registrars are all absent, as while a whole cluster starts. Their member list
  * is then kept as a <i>gap</i>, and such a key is covered only if its first use cannot have preceded the gap. If two of three
@@ -31,80 +34,119 @@ import org.jspecify.annotations.Nullable;
  * node adopts the missed sources of the nodes from which it imports.
  */
 final class Coverage {
-    /** The import from {@code source}, which has already supplied this node's keys among {@code importedIds}. */
-    record Import(Member source, List<Member> members, Set<String> importedIds, long departureCount) {}
+    /** The import from {@code source}; see {@link RegistrarCalls.PageRequest}. */
+    record Import(Member source, long memberFingerprint, Set<String> departedIds, long departureCount) {}
 
-    private record Gap(Set<String> nodeIds, long startedAtNanos) {}
+    private record Gap(Rendezvous nodes, long startedAtNanos) {}
 
     private final Member self;
+    private final String selfId;
     private final TimeSource time;
 
-    /** For each member, the ids of all nodes that have been members since the last import from it. */
-    private final Map<Member, Set<String>> idsSinceImport = new HashMap<>();
+    /** For each member from which this node has imported, the registrar ids of the nodes that have left since. */
+    private final Map<Member, Set<String>> departedIdsBySource = new HashMap<>();
 
+    private final Set<Member> pendingSources = new LinkedHashSet<>();
     private final MissedImports missedImports;
     private final List<Gap> gaps = new ArrayList<>();
-    private List<Member> members = List.of();
-    private Set<String> memberIds = Set.of();
+    private MemberSet members = MemberSet.EMPTY;
     private long departureCount;
 
-    /** The ids of all nodes that have been members since this node last joined or caught up; empty while it is no member. */
-    private final Set<String> idsSinceCatchUp = new HashSet<>();
+    /** All nodes that have been members since this node last joined or caught up; empty while it is no member. */
+    private Rendezvous nodesSinceCatchUp = MemberSet.EMPTY.rendezvous();
 
     /** Whether a catch-up has ended since this node last joined. Any thread may read it. */
     private volatile boolean hasCaughtUp;
 
     /** The member lists that the next catch-up examines for gaps, the latest first. */
-    private List<Set<String>> formerIdLists;
+    private List<Rendezvous> formerIdLists;
 
     /** When the catch-up in progress started; null if there is none. */
     private @Nullable Long catchUpStartNanos;
 
     /** {@code storedIdLists} is the last result of {@link #completeCatchUp} in an earlier process. */
-    Coverage(Member self, List<Set<String>> storedIdLists, TimeSource time) {
+    Coverage(Member self, List<Rendezvous> storedIdLists, TimeSource time) {
         this.self = self;
+        selfId = Rendezvous.formatId(self);
         this.time = time;
         formerIdLists = storedIdLists;
         missedImports = new MissedImports(self.nodeId(), time);
     }
 
-    void updateMembers(List<Member> newMembers) {
-        if (newMembers.equals(members)) {
-            return;
+    /** Adopts and returns {@code currentMembers}. */
+    MemberSet updateMembers(List<Member> currentMembers) {
+        MemberSet previous = members;
+        if (!previous.members().equals(currentMembers)) {
+            members = MemberSet.of(currentMembers);
+            applyChange(previous);
         }
-        if (!newMembers.containsAll(members)) {
+        return members;
+    }
+
+    private void applyChange(MemberSet previous) {
+        if (!previous.members().stream().allMatch(members::contains)) {
             departureCount++;
         }
         if (!hasCaughtUp) {
-            Stream.concat(members.stream(), newMembers.stream())
-                    .filter(member -> !idsSinceImport.containsKey(member))
-                    .map(Member::nodeId)
+            Stream.concat(previous.members().stream(), members.members().stream())
+                    .filter(member -> !departedIdsBySource.containsKey(member))
+                    .map(Rendezvous::formatId)
                     .forEach(this::expectImport);
         }
-        members = newMembers;
-        memberIds = members.stream().map(Member::nodeId).collect(Collectors.toUnmodifiableSet());
+        pendingSources.clear();
         if (!members.contains(self)) {
-            idsSinceImport.clear();
-            idsSinceCatchUp.clear();
+            departedIdsBySource.clear();
+            nodesSinceCatchUp = MemberSet.EMPTY.rendezvous();
             hasCaughtUp = false;
             catchUpStartNanos = null;
             return;
         }
-        idsSinceImport.keySet().retainAll(members);
-        idsSinceImport.values().forEach(ids -> ids.addAll(memberIds));
-        missedImports.retainReports(memberIds);
-        if (idsSinceCatchUp.isEmpty() && !formerIdLists.isEmpty()) {
+        missedImports.retainReports(
+                members.members().stream().map(Member::nodeId).collect(Collectors.toSet()));
+        updateSources(previous.rendezvous().getIds());
+        if (nodesSinceCatchUp.getIds().isEmpty() && !formerIdLists.isEmpty()) {
             // The last members that this node knew may have continued without it, and have left since.
-            formerIdLists.get(0).forEach(this::expectImport);
+            formerIdLists.get(0).getIds().forEach(this::expectImport);
         }
-        idsSinceCatchUp.addAll(memberIds);
+        nodesSinceCatchUp = nodesSinceCatchUp.withIds(members.rendezvous().getIds());
         if (catchUpStartNanos == null) {
             catchUpStartNanos = time.getNanos();
         }
     }
 
+    /**
+     * A source that has reported missed sources is asked again after any departure, since it may have imported from the
+     * departed node in the meantime. Most sources have equal departures, which are examined once.
+     */
+    private void updateSources(Set<String> previousIds) {
+        departedIdsBySource.keySet().removeIf(source -> !members.contains(source));
+        Map<Set<String>, Set<String>> updatedIds = new HashMap<>();
+        Map<Set<String>, Boolean> gains = new HashMap<>();
+        departedIdsBySource.replaceAll((source, earlierIds) -> {
+            Set<String> departedIds = updatedIds.computeIfAbsent(
+                    earlierIds,
+                    ids -> Sets.difference(
+                                    Sets.union(ids, previousIds),
+                                    members.rendezvous().getIds())
+                            .immutableCopy());
+            boolean needsImport = !departedIds.isEmpty()
+                    && (gains.computeIfAbsent(
+                                    departedIds, ids -> members.rendezvous().hasGainedKeys(selfId, ids))
+                            || !missedImports
+                                    .listSourceIds(source.nodeId(), KeyRegistry.MAX_PROPOSAL_AGE)
+                                    .isEmpty());
+            return needsImport ? departedIds : Set.of();
+        });
+        for (Member member : members.members()) {
+            Set<String> departedIds = departedIdsBySource.get(member);
+            if (!member.equals(self) && (departedIds == null || !departedIds.isEmpty())) {
+                pendingSources.add(member);
+            }
+        }
+    }
+
     private void expectImport(String sourceId) {
-        if (!sourceId.equals(self.nodeId())) {
+        if (!Rendezvous.parseNodeId(sourceId).equals(self.nodeId())) {
             missedImports.addSource(sourceId, 0);
         }
     }
@@ -117,31 +159,24 @@ final class Coverage {
         return missedImports.createReport(KeyRegistry.MAX_PROPOSAL_AGE);
     }
 
-    List<Member> getMembers() {
-        return members;
-    }
-
-    Set<String> getMemberIds() {
-        return memberIds;
-    }
-
     /** Returns whether this node has every binding of {@code key} that was made within the last {@code maxAge}. */
     boolean coversKey(UUID key, Duration maxAge, boolean isStrict) {
         return hasCaughtUp
-                && Rendezvous.isRegistrar(self.nodeId(), key, idsSinceCatchUp)
+                && nodesSinceCatchUp.isRegistrar(selfId, key)
                 && gaps.stream()
                         .filter(gap -> time.getNanos() - gap.startedAtNanos() < maxAge.toNanos())
-                        .map(gap -> Set.copyOf(Rendezvous.selectRegistrars(key, gap.nodeIds())))
+                        .map(gap -> gap.nodes().selectRegistrars(key))
                         .noneMatch(formerIds -> countAbsentNodes(formerIds, maxAge)
                                 > (isStrict ? formerIds.size() / 2 : formerIds.size() - 1));
     }
 
     List<Import> listPendingImports() {
-        return members.stream()
-                .filter(member ->
-                        !member.equals(self) && !memberIds.equals(idsSinceImport.get(member)) && members.contains(self))
-                .map(member -> new Import(
-                        member, members, Set.copyOf(idsSinceImport.getOrDefault(member, Set.of())), departureCount))
+        return pendingSources.stream()
+                .map(source -> new Import(
+                        source,
+                        members.fingerprint(),
+                        departedIdsBySource.getOrDefault(source, Set.of()),
+                        departureCount))
                 .toList();
     }
 
@@ -149,9 +184,7 @@ final class Coverage {
     List<String> listAwaitedSourceIds() {
         return catchUpStartNanos == null
                 ? List.of()
-                : listPendingImports().stream()
-                        .map(pending -> pending.source().nodeId())
-                        .toList();
+                : pendingSources.stream().map(Member::nodeId).toList();
     }
 
     /** A departure since the start of {@code completed} has given this node keys for which it did not ask. */
@@ -159,58 +192,62 @@ final class Coverage {
         if (completed.departureCount() != departureCount) {
             return;
         }
-        idsSinceImport.put(completed.source(), new HashSet<>(memberIds));
+        departedIdsBySource.put(completed.source(), Set.of());
+        pendingSources.remove(completed.source());
         missedImports.recordReport(completed.source().nodeId(), missedSourceAgesMillis);
         missedImports.removeSource(completed.source().nodeId());
         if (!hasCaughtUp) {
             Set<String> importedIds = listImportedIds();
-            Maps.filterKeys(missedSourceAgesMillis, sourceId -> !importedIds.contains(sourceId))
+            Maps.filterKeys(missedSourceAgesMillis, sourceId -> !importedIds.contains(Rendezvous.parseNodeId(sourceId)))
                     .forEach(missedImports::addSource);
         }
     }
 
     /** Ends the catch-up in progress if it is due, and returns the member lists to store then, else null. */
     @Nullable
-    List<Set<String>> completeCatchUp() {
+    List<Rendezvous> completeCatchUp() {
         long nowNanos = time.getNanos();
         if (catchUpStartNanos == null
-                || (!listPendingImports().isEmpty()
+                || (!pendingSources.isEmpty()
                         && nowNanos - catchUpStartNanos < KeyRegistry.ASSUMED_KEY_AGE.toNanos())) {
             return null;
         }
         catchUpStartNanos = null;
         if (!hasCaughtUp) {
             Set<String> missedIds = missedImports.listSourceIds(self.nodeId(), KeyRegistry.MAX_PROPOSAL_AGE);
-            gaps.add(new Gap(Set.copyOf(Sets.union(idsSinceCatchUp, missedIds)), nowNanos));
+            gaps.add(new Gap(nodesSinceCatchUp.withIds(missedIds), nowNanos));
         }
         hasCaughtUp = true;
-        idsSinceCatchUp.clear();
-        idsSinceCatchUp.addAll(memberIds);
-        formerIdLists.forEach(nodeIds -> gaps.add(new Gap(nodeIds, nowNanos)));
-        formerIdLists = List.of(memberIds);
+        nodesSinceCatchUp = members.rendezvous();
+        formerIdLists.forEach(nodes -> gaps.add(new Gap(nodes, nowNanos)));
+        formerIdLists = List.of(members.rendezvous());
         gaps.removeIf(gap -> nowNanos - gap.startedAtNanos() > KeyRegistry.MAX_PROPOSAL_AGE.toNanos()
-                || countAbsentNodes(gap.nodeIds(), KeyRegistry.MAX_PROPOSAL_AGE)
-                        <= Math.min(Rendezvous.REGISTRAR_COUNT, gap.nodeIds().size()) / 2);
-        List<Set<String>> idLists = new ArrayList<>(formerIdLists);
-        gaps.forEach(gap -> idLists.add(gap.nodeIds()));
+                || countAbsentNodes(gap.nodes().getIds(), KeyRegistry.MAX_PROPOSAL_AGE)
+                        <= Math.min(
+                                        Rendezvous.REGISTRAR_COUNT,
+                                        gap.nodes().getIds().size())
+                                / 2);
+        List<Rendezvous> idLists = new ArrayList<>(formerIdLists);
+        gaps.forEach(gap -> idLists.add(gap.nodes()));
         return idLists.stream().distinct().toList();
     }
 
-    /** Counts the {@code nodeIds} that may not have supplied all their bindings of the last {@code maxAge}. */
-    private int countAbsentNodes(Set<String> nodeIds, Duration maxAge) {
+    /** Counts the {@code registrarIds} that may not have supplied all their bindings of the last {@code maxAge}. */
+    private int countAbsentNodes(Collection<String> registrarIds, Duration maxAge) {
         Set<String> presentIds = listImportedIds();
         boolean hasChanged = true;
         // Absence is transitive: a registrar's missed source may run, but have missed sources itself.
         while (hasChanged) {
-            hasChanged =
-                    presentIds.removeIf(nodeId -> !presentIds.containsAll(missedImports.listSourceIds(nodeId, maxAge)));
+            hasChanged = presentIds.removeIf(nodeId -> !presentIds.containsAll(
+                    Collections2.transform(missedImports.listSourceIds(nodeId, maxAge), Rendezvous::parseNodeId)));
         }
-        return Sets.difference(nodeIds, presentIds).size();
+        return Collections2.filter(registrarIds, id -> !presentIds.contains(Rendezvous.parseNodeId(id)))
+                .size();
     }
 
-    /** Returns the ids of this node and of the members from which it has imported. */
+    /** Returns the node ids of this node and of the members from which it has imported. */
     private Set<String> listImportedIds() {
-        return Stream.concat(Stream.of(self), idsSinceImport.keySet().stream())
+        return Stream.concat(Stream.of(self), departedIdsBySource.keySet().stream())
                 .map(Member::nodeId)
                 .collect(Collectors.toCollection(HashSet::new));
     }

@@ -32,7 +32,7 @@ import java.util.function.Function;
 /**
  * The cluster's bindings of keys to queries. Thread-safe; no method blocks.
  *
- * <p>{@link Rendezvous} hashing over the members gives each key three <i>registrars</i>. A proposal goes to all of them
+ * <p>{@link Rendezvous} hashing over the members gives each key three <i>registrars</i>, in different zones. A proposal goes to all of them
  * and takes one round trip; see {@link Ballot}. A node abstains on the keys that it gains until it has imported their
  * bindings; see {@link Coverage}.
  */
@@ -73,6 +73,9 @@ public final class KeyRegistry implements AutoCloseable {
     private final ScheduledExecutorService importThread = new ScheduledThreadPoolExecutor(
             1, new DefaultThreadFactory("ltq-key-import", true), new ThreadPoolExecutor.DiscardPolicy());
 
+    /** The registrar's copy is guarded by its lock, for which a ballot must not wait. */
+    private volatile MemberSet lastMembers = MemberSet.EMPTY;
+
     /** Loads the bindings in {@code directory}. */
     public KeyRegistry(
             Path directory,
@@ -112,7 +115,8 @@ public final class KeyRegistry implements AutoCloseable {
 
     /** Must be called once the routes are served, or this node would miss the proposals between its import and then. */
     public void startImports() {
-        BindingImporter importer = new BindingImporter(membership.getSelf().nodeId(), registrar, peers, importThread);
+        BindingImporter importer =
+                new BindingImporter(Rendezvous.formatId(membership.getSelf()), registrar, peers, importThread);
         importThread.scheduleWithFixedDelay(
                 importer::startImports, 0, ClusterTimes.TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -201,19 +205,18 @@ public final class KeyRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<String> holdBallot(Request request) {
-        List<Member> members = List.copyOf(membership.getMembers());
-        if (members.isEmpty()) {
+        MemberSet members = lastMembers.withMembers(membership.getMembers());
+        lastMembers = members;
+        if (members.members().isEmpty()) {
             return CompletableFuture.failedFuture(Ballot.createUndecided());
         }
-        List<String> registrarIds = Rendezvous.selectRegistrars(
-                request.binding().key(), members.stream().map(Member::nodeId).toList());
+        List<String> registrarIds =
+                members.rendezvous().selectRegistrars(request.binding().key());
         Ballot ballot = new Ballot(request.binding().queryId(), registrarIds.size());
         Duration maxAge = request.maxAge().plusNanos(time.getNanos() - request.startNanos());
         Proposal proposal = new Proposal(
                 request.binding(), Set.copyOf(request.staleIds()), registrarIds, maxAge.toMillis(), request.isStrict());
-        members.stream()
-                .filter(member -> registrarIds.contains(member.nodeId()))
-                .forEach(member -> collectVote(member, proposal, ballot));
+        registrarIds.forEach(id -> collectVote(members.getMember(id), proposal, ballot));
         return ballot.getWinner().thenApply(KeyBinding::queryId);
     }
 

@@ -7,11 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The ids of the nodes that may have bindings, for which a restarted registrar waits. Methods block and never fail. */
+/** The lists of the nodes that may have bindings, for which a restarted registrar waits. Methods block and never fail. */
 final class MemberListFile {
     private static final Logger LOG = LoggerFactory.getLogger(MemberListFile.class);
 
@@ -21,7 +20,7 @@ final class MemberListFile {
         file = directory.resolve("members.json");
     }
 
-    List<Set<String>> readIdLists() {
+    List<Rendezvous> readIdLists() {
         try {
             return Json.MAPPER.readValue(file.toFile(), new TypeReference<>() {});
         } catch (IOException missingOrTorn) {
@@ -29,7 +28,7 @@ final class MemberListFile {
         }
     }
 
-    void writeIdLists(List<Set<String>> idLists) {
+    void writeIdLists(List<Rendezvous> idLists) {
         try {
             Path pendingFile = Files.write(file.resolveSibling("members.pending"), Json.encodeValue(idLists));
             BindingJournal.syncFile(pendingFile);

@@ -10,16 +10,16 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * For each registrar, its <i>missed sources</i>: the nodes that may have made bindings while it was no member, and from
- * which it has not imported since it joined. Each has the time at which it last counted as a member. Guarded by its {@link Registrar}.
+ * which it has not imported since it joined. Each has its registrar id and the time at which it last counted as a member. Guarded by its {@link Registrar}.
  */
 final class MissedImports {
     private final TimeSource time;
     private final Map<String, Long> ownSourceNanos = new HashMap<>();
-    private final Map<String, Map<String, Long>> sourceNanosByRegistrarId = new HashMap<>();
+    private final Map<String, Map<String, Long>> sourceNanosByNodeId = new HashMap<>();
 
     MissedImports(String selfId, TimeSource time) {
         this.time = time;
-        sourceNanosByRegistrarId.put(selfId, ownSourceNanos);
+        sourceNanosByNodeId.put(selfId, ownSourceNanos);
     }
 
     /** Adds a missed source of this node, which counted as a member {@code ageMillis} ago. */
@@ -27,8 +27,11 @@ final class MissedImports {
         ownSourceNanos.merge(sourceId, convertAgeToNanos(ageMillis), Math::max);
     }
 
-    void removeSource(String sourceId) {
-        ownSourceNanos.remove(sourceId);
+    /** A node that has changed its zone still has its bindings. */
+    void removeSource(String nodeId) {
+        ownSourceNanos
+                .keySet()
+                .removeIf(sourceId -> Rendezvous.parseNodeId(sourceId).equals(nodeId));
     }
 
     /** Returns the ages in milliseconds of this node's missed sources, without those older than {@code maxAge}. */
@@ -38,19 +41,19 @@ final class MissedImports {
                 nanos -> TimeUnit.NANOSECONDS.toMillis(time.getNanos() - nanos)));
     }
 
-    /** Stores the result of {@link #createReport} on the node {@code registrarId}. */
-    void recordReport(String registrarId, Map<String, Long> report) {
-        sourceNanosByRegistrarId.put(registrarId, Map.copyOf(Maps.transformValues(report, this::convertAgeToNanos)));
+    /** Stores the result of {@link #createReport} on the node {@code nodeId}. */
+    void recordReport(String nodeId, Map<String, Long> report) {
+        sourceNanosByNodeId.put(nodeId, Map.copyOf(Maps.transformValues(report, this::convertAgeToNanos)));
     }
 
     /** Removes the reports of all nodes but {@code memberIds}, which must include this node. */
     void retainReports(Set<String> memberIds) {
-        sourceNanosByRegistrarId.keySet().retainAll(memberIds);
+        sourceNanosByNodeId.keySet().retainAll(memberIds);
     }
 
-    /** Returns the missed sources of {@code registrarId} that counted as members within the last {@code maxAge}. */
-    Set<String> listSourceIds(String registrarId, Duration maxAge) {
-        return selectRecentSources(sourceNanosByRegistrarId.getOrDefault(registrarId, Map.of()), maxAge)
+    /** Returns the missed sources of {@code nodeId} that counted as members within the last {@code maxAge}. */
+    Set<String> listSourceIds(String nodeId, Duration maxAge) {
+        return selectRecentSources(sourceNanosByNodeId.getOrDefault(nodeId, Map.of()), maxAge)
                 .keySet();
     }
 

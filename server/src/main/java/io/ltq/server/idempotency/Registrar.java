@@ -3,7 +3,6 @@ package io.ltq.server.idempotency;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterTimes;
-import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -62,9 +60,9 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         }
         CompletableFuture<Void> synced =
                 isLookup ? CompletableFuture.completedFuture(null) : store.commitBinding(proposed);
-        updateMembers();
+        MemberSet members = updateMembers();
         if (!membership.hasLease()
-                || !proposal.registrarIds().equals(Rendezvous.selectRegistrars(proposed.key(), coverage.getMemberIds()))
+                || !proposal.registrarIds().equals(members.rendezvous().selectRegistrars(proposed.key()))
                 || !coverage.coversKey(
                         proposed.key(), Duration.ofMillis(proposal.maxAgeMillis()), proposal.isStrict())) {
             return createRefusal("may lack a binding of this key");
@@ -85,35 +83,37 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
 
     @Override
     public CompletableFuture<PageReply> readPage(PageRequest request) {
-        Set<String> memberIds;
+        MemberSet members;
         Map<String, Long> missedSources;
         synchronized (this) {
-            if (!Set.copyOf(updateMembers()).equals(Set.copyOf(request.members()))) {
+            members = updateMembers();
+            if (members.fingerprint() != request.memberFingerprint()) {
                 return createRefusal("has other members");
             }
-            memberIds = coverage.getMemberIds();
             missedSources = coverage.reportMissedSources();
         }
-        return CompletableFuture.supplyAsync(
-                        () -> store.table.readPage(
-                                request.position(),
-                                PAGE_SIZE,
-                                key -> Rendezvous.isRegistrar(request.nodeId(), key, memberIds)
-                                        && !Rendezvous.isRegistrar(request.nodeId(), key, request.importedIds())),
-                        pageReader)
+        return CompletableFuture.supplyAsync(() -> scanTable(request, members.rendezvous()), pageReader)
                 .thenApply(page -> new PageReply(page, missedSources));
     }
 
+    private BindingTable.Page scanTable(PageRequest request, Rendezvous current) {
+        Rendezvous former = current.withIds(request.departedIds());
+        return store.table.readPage(
+                request.position(),
+                PAGE_SIZE,
+                key -> current.isRegistrar(request.registrarId(), key)
+                        && (request.departedIds().isEmpty() || !former.isRegistrar(request.registrarId(), key)));
+    }
+
     /** Adopts and returns the current members. */
-    synchronized List<Member> updateMembers() {
-        coverage.updateMembers(List.copyOf(membership.getMembers()));
-        return coverage.getMembers();
+    synchronized MemberSet updateMembers() {
+        return coverage.updateMembers(membership.getMembers());
     }
 
     /** Completes the catch-up if that is due, and returns the imports that remain. */
     synchronized List<Coverage.Import> advanceCatchUp() {
         updateMembers();
-        List<Set<String>> idLists = coverage.completeCatchUp();
+        List<Rendezvous> idLists = coverage.completeCatchUp();
         if (idLists != null) {
             store.runAfterWrites(() -> memberListFile.writeIdLists(idLists));
         }

@@ -1,6 +1,5 @@
 package io.ltq.server.idempotency;
 
-import io.ltq.cluster.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,8 +18,12 @@ interface RegistrarCalls {
     record Proposal(
             KeyBinding binding, Set<String> staleIds, List<String> registrarIds, long maxAgeMillis, boolean isStrict) {}
 
-    /** Asks for the keys that {@code nodeId} has among {@code members}, except those that it has among {@code importedIds}. */
-    record PageRequest(String nodeId, List<Member> members, Set<String> importedIds, long position) {}
+    /**
+     * Asks for the keys that {@code registrarId} has among the members with {@code memberFingerprint}.
+     *
+     * @param departedIds restricts the request to the keys that their departure has given to the sender; empty for all keys
+     */
+    record PageRequest(String registrarId, long memberFingerprint, Set<String> departedIds, long position) {}
 
     /** {@code missedSourceAgesMillis} is the sender's {@link MissedImports#createReport}. */
     record PageReply(BindingTable.Page page, Map<String, Long> missedSourceAgesMillis) {}

@@ -60,7 +60,8 @@ class BindingStorageTest {
 
         try (Registrar registrar = openRegistrar()) {
             assertThat(registrar
-                            .readPage(new PageRequest(SELF.nodeId(), List.of(SELF), Set.of(), 0))
+                            .readPage(new PageRequest(
+                                    SELF.nodeId(), MemberSet.of(List.of(SELF)).fingerprint(), Set.of(), 0))
                             .join()
                             .page()
                             .bindings())

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Registries that call each other in memory. The nodes a, b and c are the registrars of {@link #KEY} among all. */
 class KeyRegistryTest {
     private static final Duration LIFETIME = Duration.ofMinutes(4);
-    private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
+    private static final Set<String> NODE_IDS = Set.of("a", "b", "c", "d", "e");
     private static final UUID KEY = findKeys(Set.of("a", "b", "c")).findFirst().orElseThrow();
     private static final UUID PROOF_KEY =
             findKeys(Set.of("a", "b", "c")).skip(3).findFirst().orElseThrow();
@@ -48,6 +48,7 @@ class KeyRegistryTest {
 
     private final Map<String, CompletableFuture<Void>> pageGates = new ConcurrentHashMap<>();
     private final Set<String> blockedImporterIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> zones = new ConcurrentHashMap<>();
     private long incarnation;
     private int maxBindingCount = Integer.MAX_VALUE;
 
@@ -167,14 +168,14 @@ class KeyRegistryTest {
 
     @Test
     void staysCaughtUpUntilItIsRemovedItself() throws IOException {
-        startCluster("a", "b", "c");
+        startCluster("a", "b", "c", "e");
         TestNode node = nodes.get("a");
-        refusePages("b", "d");
+        refusePages("b", "d", "e");
 
         stopNodes("c");
         startNodes("d");
 
-        assertThat(node.registry().listAwaitedSourceIds()).containsExactlyInAnyOrder("b", "d");
+        assertThat(node.registry().listAwaitedSourceIds()).containsExactlyInAnyOrder("b", "d", "e");
         assertThat(node.registry().hasCaughtUp()).isTrue();
         node.members().remove(node.membership().getSelf());
         node.membership().notifyListeners();
@@ -262,8 +263,8 @@ class KeyRegistryTest {
         voteGates.put("c", CompletableFuture.failedFuture(new IOException("connection reset")));
         bindKey("d", "first").join();
         voteGates.remove("c");
-        RegistrarCalls.PageRequest request =
-                new RegistrarCalls.PageRequest("c", nodes.get("c").members(), Set.of(), 0);
+        RegistrarCalls.PageRequest request = new RegistrarCalls.PageRequest(
+                "c", MemberSet.of(nodes.get("c").members()).fingerprint(), Set.of(), 0);
         await().until(() -> !nodes.get("c")
                 .registry()
                 .getRegistrar()
@@ -377,6 +378,39 @@ class KeyRegistryTest {
         assertThat(spendProof("a", KEY, Duration.ZERO).join()).isTrue();
     }
 
+    @Test
+    void decidesEveryProofWhileAZoneIsSilentAndAfterItsRemoval() throws IOException {
+        zones.putAll(Map.of("a", "x", "b", "x", "c", "x", "d", "y", "e", "y", "f", "z"));
+        startCluster("a", "b", "c", "d", "e", "f");
+        Stream.of("a", "b", "c").forEach(nodeId -> voteGates.put(nodeId, new CompletableFuture<>()));
+        List<UUID> keys =
+                IntStream.range(0, 50).mapToObj(KeyRegistryTest::createKey).toList();
+
+        assertThat(keys)
+                .allSatisfy(key -> assertThat(spendProof("d", key, Duration.ZERO))
+                        .succeedsWithin(Duration.ofMinutes(1))
+                        .isEqualTo(true));
+        stopNodes("a", "b", "c");
+
+        assertThat(keys)
+                .noneMatch(key -> spendProof("f", key, Duration.ofMinutes(1)).join());
+        assertThat(IntStream.range(50, 100).mapToObj(KeyRegistryTest::createKey))
+                .allMatch(key -> spendProof("f", key, Duration.ofMinutes(1)).join());
+    }
+
+    @Test
+    void keepsBindingsAndAcceptsNewOnesAfterARestartWithZones() throws IOException {
+        startCluster("a", "b", "c", "d", "e");
+        bindKey("a", "first").join();
+        stopAllNodes();
+        zones.putAll(Map.of("a", "x", "b", "x", "c", "x", "d", "y", "e", "z"));
+
+        startCluster("a", "b", "c", "d", "e");
+
+        assertThat(bindKey("d", "second").join()).isEqualTo("first");
+        assertThat(spendProof("d", PROOF_KEY, Duration.ofMinutes(1)).join()).isTrue();
+    }
+
     /** Starts {@code nodeIds}, and waits until every node has stored the resulting members. */
     private void startCluster(String... nodeIds) throws IOException {
         startNodes(nodeIds);
@@ -402,7 +436,8 @@ class KeyRegistryTest {
         await().until(() -> Stream.of(nodeIds)
                 .allMatch(nodeId -> new MemberListFile(directory.resolve(nodeId))
                                 .readIdLists()
-                                .indexOf(nodes.keySet())
+                                .indexOf(MemberSet.of(nodes.get(nodeId).members())
+                                        .rendezvous())
                         == 0));
     }
 
@@ -414,8 +449,8 @@ class KeyRegistryTest {
     private void addMembers(String... nodeIds) throws IOException {
         for (String nodeId : nodeIds) {
             List<Member> members = new CopyOnWriteArrayList<>();
-            FakeMembership membership =
-                    new FakeMembership(new Member(nodeId, ++incarnation, "127.0.0.1", 0, 0, ""), members);
+            FakeMembership membership = new FakeMembership(
+                    new Member(nodeId, ++incarnation, "127.0.0.1", 0, 0, "", zones.get(nodeId)), members);
             KeyRegistry registry = new KeyRegistry(
                     Files.createDirectories(directory.resolve(nodeId)),
                     new BindingStore(
@@ -449,7 +484,7 @@ class KeyRegistryTest {
         RegistrarCalls.Proposal lookup = new RegistrarCalls.Proposal(
                 new KeyBinding(unusedKey, "", 0, 0),
                 Set.of(),
-                Rendezvous.selectRegistrars(unusedKey, nodes.keySet()),
+                Rendezvous.of(nodes.keySet()).selectRegistrars(unusedKey),
                 0,
                 false);
         await().until(() -> Stream.of(nodeIds)
@@ -481,7 +516,7 @@ class KeyRegistryTest {
     private static Stream<UUID> findKeys(Set<String> registrarIds) {
         return Stream.iterate(0, number -> number + 1)
                 .map(KeyRegistryTest::createKey)
-                .filter(key -> registrarIds.containsAll(Rendezvous.selectRegistrars(key, NODE_IDS)));
+                .filter(key -> registrarIds.containsAll(Rendezvous.of(NODE_IDS).selectRegistrars(key)));
     }
 
     private static UUID createKey(int number) {
@@ -507,7 +542,7 @@ class KeyRegistryTest {
 
         @Override
         public CompletableFuture<PageReply> readPage(PageRequest request) {
-            return blockedImporterIds.contains(request.nodeId())
+            return blockedImporterIds.contains(request.registrarId())
                     ? CompletableFuture.failedFuture(new IOException("connection reset"))
                     : sendCall(pageGates, registrar -> registrar.readPage(request));
         }
