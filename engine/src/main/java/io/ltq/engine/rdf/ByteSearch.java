@@ -41,7 +41,10 @@ public final class ByteSearch {
         int index = start;
         for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
             long word = readLong(bytes, index);
-            long mask = matchEqual(word, quote) | matchEqual(word, '\\') | matchBelow(word, ' ') | (word & HIGH_BITS);
+            // This exchanges the quote with the space and keeps the control characters below both.
+            long permuted = word ^ ((quote ^ ' ') * LOW_BITS);
+            long mask =
+                    (subtractEach(permuted, ' ' + 1) | subtractEach(word ^ ('\\' * LOW_BITS), 1) | word) & HIGH_BITS;
             if (mask != 0) {
                 return index + getFirstMatch(mask);
             }
@@ -52,19 +55,87 @@ public final class ByteSearch {
         return index;
     }
 
+    /** Returns the index of the first byte that is not ASCII or that Turtle forbids in an IRI, or the array's length. */
+    static int findIriEnd(byte[] bytes, int start) {
+        int index = start;
+        for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+            long word = readLong(bytes, index);
+            // Each of the pairs < and >, and backslash and ^, differs in this bit alone.
+            long paired = word | (2 * LOW_BITS);
+            long mask = (subtractEach(word, '"' + 1)
+                            | subtractEach(paired ^ ('>' * LOW_BITS), 1)
+                            | subtractEach(paired ^ ('^' * LOW_BITS), 1)
+                            | subtractEach(word ^ ('`' * LOW_BITS), 1)
+                            | matchAtLeast(word, '{')
+                            | word)
+                    & HIGH_BITS;
+            if (mask != 0) {
+                index += getFirstMatch(mask);
+                break;
+            }
+        }
+        // The mask also has ! and ~, which are allowed.
+        return index < bytes.length && bytes[index] == '>' ? index : TurtleCharacters.skipIriBytes(bytes, index);
+    }
+
+    /** Returns the index of the first byte that is not an ASCII letter, digit, {@code _} or {@code -}, or the array's length. */
+    static int findNameEnd(byte[] bytes, int start) {
+        int index = start;
+        if (index + Long.BYTES < bytes.length) {
+            long word = readLong(bytes, index);
+            long lowerCase = word | (' ' * LOW_BITS);
+            long letters = matchAtLeast(lowerCase, 'a') & ~matchAtLeast(lowerCase, 'z' + 1);
+            long digits = matchAtLeast(word, '0') & ~matchAtLeast(word, '9' + 1);
+            index += getFirstMatch((~(letters | digits) | word) & HIGH_BITS);
+            if (!TurtleCharacters.isAsciiNameByte(bytes[index])) {
+                return index;
+            }
+        }
+        return TurtleCharacters.skipNameBytes(bytes, index);
+    }
+
+    /** Returns false only if the range does not have the ASCII character {@code first} directly before {@code second}. */
+    static boolean mayContainPair(byte[] bytes, int start, int end, char first, char second) {
+        if (end + Long.BYTES > bytes.length) {
+            return true;
+        }
+        for (int index = start; index < end; index += Long.BYTES) {
+            long mask = matchEqual(readLong(bytes, index), first) & matchEqual(readLong(bytes, index + 1), second);
+            if (mask != 0) {
+                return index + getFirstMatch(mask) < end;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the number of spaces with which the eight bytes from {@code index} start. */
+    static int countSpaces(byte[] bytes, int index) {
+        return getFirstMatch(readLong(bytes, index) ^ (' ' * LOW_BITS));
+    }
+
     public static long readLong(byte[] bytes, int index) {
         return (long) LONGS.get(bytes, index);
     }
 
-    private static long matchEqual(long word, int character) {
+    /** Sets the high bit of each ASCII byte that is below {@code bound}. The other bits are arbitrary. */
+    private static long subtractEach(long word, int bound) {
+        return word - bound * LOW_BITS;
+    }
+
+    /** Sets the high bit of each ASCII byte that is at least {@code bound}. The other bits are arbitrary. */
+    private static long matchAtLeast(long word, int bound) {
+        return word + (0x80 - bound) * LOW_BITS;
+    }
+
+    static long matchEqual(long word, int character) {
         return matchBelow(word ^ (character * LOW_BITS), 1);
     }
 
     private static long matchBelow(long word, int bound) {
-        return (word - bound * LOW_BITS) & ~word & HIGH_BITS;
+        return subtractEach(word, bound) & ~word & HIGH_BITS;
     }
 
-    private static int getFirstMatch(long mask) {
+    static int getFirstMatch(long mask) {
         return Long.numberOfTrailingZeros(mask) >>> 3;
     }
 }

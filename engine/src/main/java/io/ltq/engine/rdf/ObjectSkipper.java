@@ -1,8 +1,6 @@
 package io.ltq.engine.rdf;
 
-import static io.ltq.engine.rdf.TurtleCharacters.isAsciiIriByte;
 import static io.ltq.engine.rdf.TurtleCharacters.isAsciiLetter;
-import static io.ltq.engine.rdf.TurtleCharacters.isAsciiNameByte;
 import static io.ltq.engine.rdf.TurtleCharacters.isDigit;
 
 /**
@@ -28,10 +26,7 @@ final class ObjectSkipper {
         if (first == '"') {
             end = skipLiteral(bytes, start);
         } else if (isDigit(first)) {
-            end = start + 1;
-            while (isDigit(peekByte(bytes, end))) {
-                end++;
-            }
+            end = skipDigits(bytes, start + 1);
         } else {
             end = skipIri(bytes, start);
         }
@@ -63,23 +58,21 @@ final class ObjectSkipper {
     }
 
     private int skipIri(byte[] bytes, int start) {
-        int end = start;
+        int end;
         if (peekByte(bytes, start) == '<') {
-            do {
-                end++;
-            } while (end < bytes.length && isAsciiIriByte(bytes[end]));
+            end = ByteSearch.findIriEnd(bytes, start + 1);
             return peekByte(bytes, end) == '>' ? end + 1 : NO_MATCH;
         }
-        end = skipName(bytes, start);
+        end = ByteSearch.findNameEnd(bytes, start);
         if (peekByte(bytes, end) != ':' || peekByte(bytes, end + 1) == '-' || !prefixes.isDeclared(bytes, start, end)) {
             return NO_MATCH;
         }
-        return skipName(bytes, end + 1);
+        return ByteSearch.findNameEnd(bytes, end + 1);
     }
 
-    private static int skipName(byte[] bytes, int start) {
+    private static int skipDigits(byte[] bytes, int start) {
         int end = start;
-        while (end < bytes.length && isAsciiNameByte(bytes[end])) {
+        while (isDigit(peekByte(bytes, end))) {
             end++;
         }
         return end;

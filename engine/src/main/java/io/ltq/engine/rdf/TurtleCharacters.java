@@ -32,6 +32,14 @@ final class TurtleCharacters {
         return IRI_BYTES[value & 0xFF];
     }
 
+    static int skipNameBytes(byte[] bytes, int start) {
+        return skipBytes(bytes, start, NAME_BYTES);
+    }
+
+    static int skipIriBytes(byte[] bytes, int start) {
+        return skipBytes(bytes, start, IRI_BYTES);
+    }
+
     /** Tests for PN_CHARS_BASE, which starts a prefix. */
     static boolean isPrefixStart(int codePoint) {
         if (codePoint < 0x80) {
@@ -58,6 +66,14 @@ final class TurtleCharacters {
                 || (codePoint >= 0x300 && codePoint <= 0x36F)
                 || codePoint == 0x203F
                 || codePoint == 0x2040;
+    }
+
+    private static int skipBytes(byte[] bytes, int start, boolean[] table) {
+        int index = start;
+        while (index < bytes.length && table[bytes[index] & 0xFF]) {
+            index++;
+        }
+        return index;
     }
 
     private static boolean[] createTable(IntPredicate predicate) {

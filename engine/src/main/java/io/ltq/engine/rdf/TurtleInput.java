@@ -18,8 +18,28 @@ final class TurtleInput extends TextInput {
 
     /** Skips white space and comments, and returns the byte after them without consuming it. */
     int peekToken() {
+        int character = peekByte();
+        return character > '#' ? character : skipIndentation();
+    }
+
+    /** Skips the usual white space, a line feed and a few spaces, without a loop. */
+    private int skipIndentation() {
         byte[] bytes = getArray();
         int index = getPosition();
+        if (index + 1 + Long.BYTES < getEnd()) {
+            index += bytes[index] == '\n' ? 1 : 0;
+            index += ByteSearch.countSpaces(bytes, index);
+            int character = bytes[index] & 0xFF;
+            if (character > ' ' && character != '#') {
+                setPosition(index);
+                return character;
+            }
+        }
+        return skipWhiteSpace(bytes, index);
+    }
+
+    private int skipWhiteSpace(byte[] bytes, int start) {
+        int index = start;
         while (index < getEnd()) {
             int character = bytes[index] & 0xFF;
             if (character == ' ' || character == '\n' || character == '\t' || character == '\r') {

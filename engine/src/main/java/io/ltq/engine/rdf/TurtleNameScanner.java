@@ -90,16 +90,14 @@ final class TurtleNameScanner {
         collector.chargeWork(base == null ? 0 : base.getExtraWork());
         byte[] bytes = input.getArray();
         int start = input.getPosition();
-        int index = start;
-        boolean mayHaveDotSegment = false;
-        for (byte previous = '/';
-                index < input.getEnd() && TurtleCharacters.isAsciiIriByte(bytes[index]);
-                previous = bytes[index++]) {
-            mayHaveDotSegment |= ((previous << 8) | bytes[index]) == (('/' << 8) | '.');
-        }
+        int index = Math.min(input.getEnd(), ByteSearch.findIriEnd(bytes, start));
         input.setPosition(index);
         if (input.acceptByte('>')) {
-            appendIri(bytes, start, index, mayHaveDotSegment);
+            appendIri(
+                    bytes,
+                    start,
+                    index,
+                    bytes[start] == '.' || ByteSearch.mayContainPair(bytes, start, index, '/', '.'));
         } else {
             input.setPosition(start);
             byte[] reference = decodeIriReference();
@@ -198,10 +196,7 @@ final class TurtleNameScanner {
         byte[] bytes = input.getArray();
         int start = input.getPosition();
         while (true) {
-            int index = input.getPosition();
-            while (index < input.getEnd() && TurtleCharacters.isAsciiNameByte(bytes[index])) {
-                index++;
-            }
+            int index = Math.min(input.getEnd(), ByteSearch.findNameEnd(bytes, input.getPosition()));
             input.setPosition(index);
             if (input.peekByte() < 0x80 || !TurtleCharacters.isNameCharacter(input.peekCodePoint())) {
                 return index > start;

@@ -76,7 +76,9 @@ sealed class TurtleParser permits Notation3Parser {
     void declareDefaultPrefixes() {}
 
     private void parseStatement(int previousEnd) {
-        if (input.acceptByte('@')) {
+        if (input.peekByte() == '<') {
+            parseTriplesOrGraph();
+        } else if (input.acceptByte('@')) {
             // Unlike PREFIX, @prefix may touch the colon of the empty prefix name.
             if (input.acceptText("prefix")) {
                 parsePrefixDirective(previousEnd, true);
@@ -183,7 +185,9 @@ sealed class TurtleParser permits Notation3Parser {
     }
 
     private boolean trySkipObject() {
-        input.peekToken();
+        if (input.peekByte() <= ' ') {
+            input.peekToken();
+        }
         int start = input.getPosition();
         int separatorIndex = skipper.findSeparator(input.getArray(), start);
         if (separatorIndex < 0 || separatorIndex >= input.getEnd()) {
@@ -205,15 +209,18 @@ sealed class TurtleParser permits Notation3Parser {
     }
 
     int parsePredicate() {
-        if (input.peekToken() == 'a' && names.acceptKeyword("a", false)) {
-            return collector.findPredicate(RDF_TYPE, 0, RDF_TYPE.length);
-        }
-        int cachedPredicate = predicates.acceptPredicate();
-        if (cachedPredicate != PredicateCache.MISS) {
-            return cachedPredicate;
-        }
+        input.peekToken();
+        int predicate = predicates.acceptPredicate();
+        return predicate != PredicateCache.MISS ? predicate : parseUncachedPredicate();
+    }
+
+    private int parseUncachedPredicate() {
         int start = terms.getSize();
-        names.readIri();
+        if (names.acceptKeyword("a", false)) {
+            terms.appendBytes(RDF_TYPE);
+        } else {
+            names.readIri();
+        }
         int predicate = collector.findPredicate(terms.getArray(), start, terms.getSize() - start);
         predicates.addPredicate(predicate, terms.getSize() - start);
         popTerm(start);
@@ -222,7 +229,9 @@ sealed class TurtleParser permits Notation3Parser {
 
     void pushObject() {
         int first = input.peekToken();
-        if (first == '"' || first == '\'') {
+        if (first == '<') {
+            names.readIri();
+        } else if (first == '"' || first == '\'') {
             literals.readQuotedLiteral();
         } else if (TurtleCharacters.isDigit(first) || first == '+' || first == '-' || first == '.') {
             literals.readNumber();
